@@ -3,9 +3,11 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
+use std::panic::resume_unwind;
 use std::path::{Path, PathBuf};
 
 use futures::StreamExt;
+use tokio_util::task::AbortOnDropHandle;
 use zinvault_catalog::{ManifestEntry, View};
 use zinvault_client::receipt::ReceiptForm;
 use zinvault_client::time::get_current_time_ms;
@@ -47,7 +49,10 @@ impl Archive {
                 return;
             }
             let file = ManifestEntry { path: output_path, digest: entry.digest };
-            let result = self.restore_file(&file, output_directory, writer).await;
+            // A task for each file spreads the verification and the encoding of receipts over the cores.
+            let (archive, directory, writer) = (self.clone(), output_directory.to_owned(), writer.clone());
+            let task = tokio::spawn(async move { archive.restore_file(&file, &directory, &writer).await });
+            let result = AbortOnDropHandle::new(task).await.unwrap_or_else(|error| resume_unwind(error.into_panic()));
             let is_dropped = matches!(result, Err(ArchiveError::Client(ClientError::NotFound { .. })));
             if is_dropped && entry.expires_at_ms.is_none_or(|expiry_ms| expiry_ms <= get_current_time_ms()) {
                 tracing::warn!("skipping {:?}, which has expired and is no longer stored", entry.as_path());
@@ -75,10 +80,10 @@ impl Archive {
         output_directory: &Path,
         writer: &GroupWriter,
     ) -> Result<StoredFile, ArchiveError> {
-        self.restore_content(entry, output_directory, writer).await?;
-        let mut receipts = match self.client.wait_for_receipts(entry.digest.file_id, self.account.id).await {
+        Box::pin(self.restore_content(entry, output_directory, writer)).await?;
+        let mut receipts = match Box::pin(self.client.wait_for_receipts(entry.digest.file_id, self.account.id)).await {
             // Another account's published manifest lists that account's files.
-            Err(ClientError::NotFound { file_id }) => vec![self.client.get_receipt(file_id, None).await?],
+            Err(ClientError::NotFound { file_id }) => vec![Box::pin(self.client.get_receipt(file_id, None)).await?],
             result => result?,
         };
         for receipt in receipts.split_off(1) {

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use zinvault_ledger::ids::AccountId;
+use zinvault_ledger::ids::{AccountId, FileId};
 
 pub use zinvault_config::{ConfigError, read_toml_file, resolve_paths, write_toml_file};
 
@@ -73,6 +73,9 @@ pub struct GatewayConfig {
     /// The paying accounts. A gateway without any serves reads only.
     #[serde(default)]
     pub accounts: Vec<GatewayAccount>,
+    /// The public collections.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sites: Vec<SiteConfig>,
 }
 
 impl GatewayConfig {
@@ -97,6 +100,25 @@ impl GatewayConfig {
         }
         Ok(config)
     }
+}
+
+/// A directory of an account's catalog, or of a published manifest, that anybody may read by path.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SiteConfig {
+    /// The `NAME` of `/v1/sites/NAME/PATH`.
+    pub name: String,
+    /// One of the gateway's accounts. Either this or `manifest_id` is set.
+    pub account_id: Option<AccountId>,
+    pub manifest_id: Option<FileId>,
+    /// The directory, which an account's site must state. The empty one has every path.
+    pub prefix: Option<String>,
+    /// The seconds for which HTTP caches need not revalidate, and thus miss a withholding order.
+    #[serde(default)]
+    pub cache_max_age: u32,
+    /// The origins whose scripts may read the site, or `*`.
+    #[serde(default)]
+    pub cors_origins: Vec<String>,
 }
 
 /// A gateway's certificate and its private key, in PEM format.
@@ -160,6 +182,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("gateway.toml");
         let config = GatewayConfig {
+            sites: Vec::new(),
             listen: "127.0.0.1:0".parse().unwrap(),
             s3_listen: None,
             s3_domains: Vec::new(),

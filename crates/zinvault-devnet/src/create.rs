@@ -194,6 +194,7 @@ fn create_gateway(layout: &Layout, settings: &Settings, index: u16, clients: &[C
     });
     let (endpoint, s3_endpoint) = (settings.get_gateway_endpoint(index), settings.get_s3_endpoint(index));
     let config = GatewayConfig {
+        sites: Vec::new(),
         listen: endpoint.listen,
         s3_listen: s3_endpoint.as_ref().map(|endpoint| endpoint.listen),
         s3_domains: Vec::new(),

@@ -17,6 +17,7 @@ use zinvault_fs::lock_directory;
 use zinvault_http::{HttpServer, bind_listener};
 
 use crate::accounts::Accounts;
+use crate::http::sites::Sites;
 use crate::http::{Services, build_router, s3};
 use crate::renewal::RenewalService;
 use crate::tls::build_acceptor;
@@ -36,6 +37,8 @@ pub enum GatewayError {
     InvalidAccessKeyId { index: usize },
     #[error("s3_domains has {0:?}, expected a host name such as \"s3.office.example\"")]
     InvalidDomain(String),
+    #[error("{0}")]
+    InvalidSite(String),
     #[error("cannot use TLS file {path}: {cause}")]
     Tls { path: PathBuf, cause: String },
     #[error("cannot use data directory {path}: {cause}")]
@@ -66,10 +69,11 @@ impl Gateway {
         let bind_address = |address| bind_listener(address).map_err(|cause| GatewayError::Listen { address, cause });
         let (listener, s3_listener) = (bind_address(config.listen)?, config.s3_listen.map(bind_address).transpose()?);
         let client = Client::start(network, &config.nodes, Some(config.data_dir.clone()))?;
+        let sites = Sites::open(&config.sites, &client, &accounts).map_err(GatewayError::InvalidSite)?;
         let uploads =
             Uploads::resume(client.clone(), &accounts, &config.data_dir, config.limits).map_err(to_directory_error)?;
         let renewal = RenewalService::new(&client, &accounts, &config.data_dir, config.auto_renew);
-        let services = Services::new(client, accounts, uploads, renewal);
+        let services = Services::new(client, accounts, uploads, renewal, sites);
         let s3_backend = config.s3_listen.map(|_| s3::Backend::open(services.clone(), s3_domains, &config.data_dir));
         let s3_api = s3_listener.zip(s3_backend.transpose().map_err(to_directory_error)?);
         Ok(Self { listener, s3_api, tls_acceptor, services, _directory_lock: directory_lock })

@@ -46,6 +46,7 @@ impl Fixture {
             GatewayAccount { token: token.into(), key_file, account_id: None, s3_access_key_id: None }
         };
         let config = GatewayConfig {
+            sites: Vec::new(),
             listen: "127.0.0.1:0".parse().unwrap(),
             s3_listen: None,
             s3_domains: Vec::new(),

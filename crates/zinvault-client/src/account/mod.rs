@@ -44,6 +44,11 @@ impl AccountKey {
         Ok(Self::new(read_key_file(path)?, account_id))
     }
 
+    /// Creates the key of an account that does not exist, which reads as the public does.
+    pub fn generate_anonymous() -> Arc<Self> {
+        Self::new(Keyring::from_seed(&rand::random()), None)
+    }
+
     /// Reads the key file that `config` names.
     pub fn from_config(config: &ClientConfig) -> Result<Arc<Self>, SetupError> {
         Self::read_file(config.key_file.as_ref().ok_or(SetupError::MissingKey)?, config.account_id)

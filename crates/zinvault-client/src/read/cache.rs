@@ -131,8 +131,16 @@ impl ReadCache {
         }
     }
 
-    /// Opens a file without asking a holder, if that is a hit. It may have to prove the withholding orders first.
+    /// Opens a file without asking a holder, if that is a hit.
+    ///
+    /// It may first wait for another caller that is opening the file, and for a proof of the withholding orders.
     pub async fn find_file(self: &Arc<Self>, file_id: FileId, reader: Option<Arc<AccountKey>>) -> Option<FileReader> {
+        if !self.files.contains_key(&file_id) {
+            let reader_id = reader.as_ref().map(|reader| reader.id);
+            for part in [LAST_SEGMENT, FilePart::LastChunk] {
+                self.fetches.wait_for_fetch((file_id, part, reader_id)).await;
+            }
+        }
         let size = self.prove_hit(file_id).await?;
         Some(self.build_reader(Arc::new(self.build_source(file_id, reader)), size, None))
     }

@@ -46,6 +46,14 @@ impl Client {
         self.run_permitted_read(file_id, reader_id, self.open_file_as(file_id, reader)).await
     }
 
+    /// Like [`Client::check_read_access`] without a reader. A proof from the last 2 s may answer it.
+    pub async fn check_public_access(&self, file_id: FileId) -> Result<(), ClientError> {
+        match self.state.orders.get_public_status(file_id) {
+            PublicStatus::Proven => Ok(()),
+            _ => Box::pin(self.check_read_access(file_id, None)).await,
+        }
+    }
+
     /// Runs `read` beside [`Client::check_read_access`], unless the result of that check is known.
     pub(crate) async fn run_permitted_read<T>(
         &self,

@@ -4,13 +4,16 @@ mod assets;
 mod body;
 mod catalog;
 mod extract;
+mod forwarded_prefix;
 mod privacy;
 mod proofs;
 mod range;
 mod read;
+mod read_admission;
 mod receipt;
 mod recheck;
 pub(crate) mod s3;
+pub(crate) mod sites;
 mod status;
 mod upload;
 mod verify;
@@ -20,7 +23,7 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::http::{Method, StatusCode, Uri};
-use axum::middleware::map_request;
+use axum::middleware::{from_fn, map_request};
 use axum::routing::{get, post};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use zinvault_client::Client;
@@ -48,12 +51,19 @@ pub(crate) struct Services {
     recent_proofs: proofs::RecentProofs,
     buffer_quota: Arc<Quota>,
     verification_permits: Arc<Semaphore>,
-    read_permits: Arc<Semaphore>,
+    read_admission: read_admission::ReadAdmission,
+    sites: sites::Sites,
 }
 
 impl Services {
     /// Bundles the services.
-    pub fn new(client: Arc<Client>, accounts: Accounts, uploads: Arc<Uploads>, renewal: RenewalService) -> Arc<Self> {
+    pub fn new(
+        client: Arc<Client>,
+        accounts: Accounts,
+        uploads: Arc<Uploads>,
+        renewal: RenewalService,
+        sites: sites::Sites,
+    ) -> Arc<Self> {
         Arc::new(Self {
             client,
             accounts,
@@ -63,7 +73,8 @@ impl Services {
             recent_proofs: Default::default(),
             buffer_quota: Quota::new("receive buffer bytes", MAX_BUFFERED_BYTES),
             verification_permits: Arc::new(Semaphore::new(verify::MAX_CONCURRENT_VERIFICATIONS)),
-            read_permits: Arc::new(Semaphore::new(read::MAX_CONCURRENT_READS)),
+            read_admission: Default::default(),
+            sites,
         })
     }
 }
@@ -83,9 +94,10 @@ pub(crate) fn build_router(services: Arc<Services>) -> Router {
         .merge(assets::build_router())
         .route_layer(map_request(extract::check_empty_query))
         // The handlers below parse their queries, and refuse unknown and repeated keys.
-        .route("/v1/files", post(upload::post_file))
+        .route("/v1/files", post(upload::post_file).layer(from_fn(forwarded_prefix::apply_forwarded_prefix)))
         .route("/v1/files/{file_id}/receipt", get(receipt::get_receipt))
         .route("/v1/account/files", get(catalog::list_files))
+        .merge(sites::build_router())
         .method_not_allowed_fallback(reject_method)
         .fallback(reject_path)
         .layer(map_request(check_body_fields))

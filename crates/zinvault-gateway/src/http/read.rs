@@ -4,49 +4,78 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use axum::body::Body;
-use axum::extract::State;
-use axum::http::{HeaderMap, HeaderName, Method, StatusCode, header};
+use axum::extract::{Request, State};
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, TryStreamExt};
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::SemaphorePermit;
 use zinvault_client::receipt::Receipt;
 use zinvault_client::time::get_current_time_ms;
 use zinvault_client::wire::{ErrorCode, WireError};
 use zinvault_client::{AccountKey, ClientError, FileReader, ReadCache};
 use zinvault_ledger::ids::FileId;
 
+use super::Services;
 use super::extract::{FileIdParameter, authenticate_account};
 use super::range::{Selection, select_range};
-use super::{Services, acquire_permit};
 use crate::uploads::Upload;
 
-/// The reads that are fetching their first segment from a holder. The server bounds the segments that wait for a client.
-pub(super) const MAX_CONCURRENT_READS: usize = 1024;
+/// The headers that say how a client treats a file.
+pub(super) struct Presentation {
+    pub cache_control: HeaderValue,
+    /// They replace those of [`DEFAULT_CONTENT_HEADERS`].
+    pub content_headers: HeaderMap,
+}
+
+/// Anyone can store a file, so a browser must never run one in the gateway's origin.
+const DEFAULT_CONTENT_HEADERS: [(HeaderName, HeaderValue); 4] = [
+    (header::CONTENT_TYPE, HeaderValue::from_static("application/octet-stream")),
+    (header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff")),
+    (header::CONTENT_SECURITY_POLICY, HeaderValue::from_static("sandbox")),
+    (header::ACCEPT_RANGES, HeaderValue::from_static("bytes")),
+];
 
 pub(super) async fn get_file(
     State(services): State<Arc<Services>>,
     FileIdParameter(file_id): FileIdParameter,
-    method: Method,
-    headers: HeaderMap,
+    request: Request,
 ) -> Result<Response, WireError> {
-    let account = authenticate_account(&services.accounts, &headers).ok().map(|account| account.key.clone());
+    let (Parts { method, headers, .. }, _) = request.into_parts();
+    let account =
+        headers.contains_key(header::AUTHORIZATION).then(|| authenticate_account(&services.accounts, &headers));
+    let account = account.and_then(Result::ok).map(|account| account.key.clone());
     // The file can be withheld at any time, and with a token it may be withheld already.
-    let cache_control = if account.is_some() { "private, no-cache" } else { "public, no-cache" };
+    let cache_control =
+        HeaderValue::from_static(if account.is_some() { "private, no-cache" } else { "public, no-cache" });
+    let presentation = Presentation { cache_control, content_headers: HeaderMap::new() };
+    respond_with_file(&services, file_id, account, &method, &headers, presentation).await
+}
+
+/// Answers a `GET` or `HEAD` with `headers`. `account` may also read its withheld deals.
+pub(super) async fn respond_with_file(
+    services: &Services,
+    file_id: FileId,
+    account: Option<Arc<AccountKey>>,
+    method: &Method,
+    headers: &HeaderMap,
+    Presentation { cache_control, content_headers }: Presentation,
+) -> Result<Response, WireError> {
     let etag = format!("\"{file_id}\"");
     let get_header = |name: HeaderName| headers.get(name).and_then(|value| value.to_str().ok());
     let is_match = |tag: &str| tag == etag || tag == "*";
     let has_other_tag =
-        headers.contains_key(header::IF_MATCH) && !list_members(&headers, header::IF_MATCH).any(is_match);
-    let is_cached = list_members(&headers, header::IF_NONE_MATCH).any(|tag| is_match(tag.trim_start_matches("W/")));
+        headers.contains_key(header::IF_MATCH) && !list_members(headers, header::IF_MATCH).any(is_match);
+    let is_cached = list_members(headers, header::IF_NONE_MATCH).any(|tag| is_match(tag.trim_start_matches("W/")));
     let needs_content = method != Method::HEAD && !has_other_tag && !is_cached;
-    let file = open_file(&services, file_id, account, &headers, needs_content).await?;
+    let file = open_file(services, file_id, account, headers, needs_content).await?;
     let size = file.reader.size();
     if has_other_tag {
         let error = WireError::new(ErrorCode::BadRequest, format!("If-Match does not list the file's ETag {etag}"));
         return Ok((StatusCode::PRECONDITION_FAILED, error).into_response());
     }
     let range = get_header(header::RANGE).filter(|_| get_header(header::IF_RANGE).is_none_or(|tag| tag == etag));
-    let cache_headers = [(header::ETAG, &*etag), (header::CACHE_CONTROL, cache_control)];
+    let cache_headers = ([(header::ETAG, &*etag)], [(header::CACHE_CONTROL, cache_control)]);
     if is_cached {
         return Ok((StatusCode::NOT_MODIFIED, cache_headers).into_response());
     }
@@ -63,16 +92,10 @@ pub(super) async fn get_file(
             return Ok((StatusCode::RANGE_NOT_SATISFIABLE, content_range, error).into_response());
         }
     };
-    let content_headers = [
-        (header::CONTENT_LENGTH, &*(range.end - range.start).to_string()),
-        // Anyone can store a file, so a browser must never run one in the gateway's origin.
-        (header::CONTENT_TYPE, "application/octet-stream"),
-        (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
-        (header::CONTENT_SECURITY_POLICY, "sandbox"),
-        (header::ACCEPT_RANGES, "bytes"),
-    ];
+    let content_length = [(header::CONTENT_LENGTH, HeaderValue::from(range.end - range.start))];
     let body = if needs_content { file.build_body(range).await? } else { Body::empty() };
-    Ok((status, cache_headers, content_headers, content_range, body).into_response())
+    Ok((status, cache_headers, DEFAULT_CONTENT_HEADERS, content_headers, content_length, content_range, body)
+        .into_response())
 }
 
 /// A file that the reader may have.
@@ -81,7 +104,7 @@ pub(super) struct OpenFile<'a> {
     file_id: FileId,
     reader: FileReader,
     /// `None` until the read needs a holder.
-    permit: Option<OwnedSemaphorePermit>,
+    permit: Option<SemaphorePermit<'a>>,
 }
 
 impl OpenFile<'_> {
@@ -91,7 +114,7 @@ impl OpenFile<'_> {
         if let Some(bytes) = reader.find_buffered_range(range.clone()) {
             return Ok(bytes.into());
         }
-        let _permit = if permit.is_some() { permit } else { Some(acquire_read_permit(services).await?) };
+        let _permit = if permit.is_some() { permit } else { Some(services.read_admission.acquire_permit().await?) };
         let mut parts = reader.read_range(range);
         let first_part = parts.try_next().await?;
         Ok(Body::from_stream(futures::stream::iter(first_part.map(Ok)).chain(parts).inspect(move |result| {
@@ -102,12 +125,8 @@ impl OpenFile<'_> {
     }
 }
 
-async fn acquire_read_permit(services: &Services) -> Result<OwnedSemaphorePermit, WireError> {
-    acquire_permit(&services.read_permits, "fetching other files").await
-}
-
 /// Lists the members of all list headers with `name`.
-fn list_members(headers: &HeaderMap, name: HeaderName) -> impl Iterator<Item = &str> {
+pub(super) fn list_members(headers: &HeaderMap, name: HeaderName) -> impl Iterator<Item = &str> {
     headers.get_all(name).into_iter().flat_map(|value| value.to_str().unwrap_or_default().split(',')).map(str::trim)
 }
 
@@ -131,7 +150,7 @@ pub(super) async fn open_file<'a>(
     {
         return Ok(OpenFile { services, file_id, reader, permit: None });
     }
-    let permit = Some(acquire_read_permit(services).await?);
+    let permit = Some(services.read_admission.acquire_permit().await?);
     let result = match cache {
         Some(cache) => Box::pin(cache.open_file(file_id, account, needs_content)).await,
         None => Box::pin(services.client.open_permitted_file(file_id, account)).await,

@@ -33,6 +33,7 @@ mod records_office;
 mod repair;
 mod restart;
 mod round_trip;
+mod sites;
 mod slow_uplink;
 mod standbys;
 mod unrecorded;

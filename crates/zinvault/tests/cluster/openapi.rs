@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use reqwest::blocking::RequestBuilder;
 use rustix::process::Signal;
 use serde_json::Value;
-use zinvault_client::config::{GatewayConfig, write_toml_file};
+use zinvault_client::config::{GatewayConfig, SiteConfig, write_toml_file};
 
 use crate::harness::{Devnet, compute_file_id, run_command};
 
@@ -53,6 +53,9 @@ impl Checker {
         } else if let [_, _, "proofs", chain_hash] = &mut segments[..] {
             *chain_hash = "{chain_hash}";
         }
+        if segments[2] == "sites" {
+            segments.splice(3.., ["{name}", "{path}"]);
+        }
         let pointer = self.locate_response(&segments.join("/"), &method, response.status().as_str());
         let description = self.document.pointer(&pointer).unwrap();
         self.seen_responses.insert(pointer.clone());
@@ -83,6 +86,8 @@ fn reconfigure_gateway(devnet: &mut Devnet) {
     zinvault_client::key_file::generate_key_file(&config.accounts[1].key_file).unwrap();
     config.accounts[2].key_file = config.accounts[1].key_file.clone();
     config.accounts[2].account_id = Some(devnet.cluster.clients[2].account_id);
+    let (account_id, prefix) = (Some(devnet.cluster.clients[0].account_id), Some(String::new()));
+    config.sites.push(SiteConfig { name: "all".into(), account_id, prefix, ..SiteConfig::default() });
     write_toml_file(path, &config).unwrap();
     devnet.crash_and_restart_gateway();
 }
@@ -122,6 +127,7 @@ fn gateway_responds_as_its_openapi_document_says() {
         (devnet.build_get("/v1/account"), 401),
         (devnet.build_get("/v1/account/files").bearer_auth(token), 200),
         (devnet.build_get("/v1/account/files"), 401),
+        (devnet.build_get("/v1/sites/all/unnamed/?format=json"), 200),
         (devnet.build_get("/v1/network"), 200),
         (devnet.build_get("/v1/prices"), 200),
         (devnet.build_get("/v1/status"), 200),

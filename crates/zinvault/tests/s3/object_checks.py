@@ -3,6 +3,7 @@
 import base64
 import hashlib
 import os
+import urllib.request
 import zlib
 from pathlib import Path
 
@@ -90,6 +91,16 @@ def check_presigned_urls_allow_only_what_was_signed(fixture):
         assert send_request(get_url) == (200, b"signed")
         assert send_request(put_url, "PUT", headers={"x-amz-copy-source": "objects/copy"})[0] == 403
         assert send_request(get_url, "DELETE")[0] == send_request(get_url.split("?")[0])[0] == 403
+
+
+def check_presigned_read_must_be_revalidated(fixture):
+    client, target = fixture.create_client("revalidated"), {"Bucket": "revalidated", "Key": "deed.pdf"}
+    client.put_object(**target, Body=b"cacheable", CacheControl="public, max-age=86400")
+    assert client.get_object(**target)["CacheControl"] == "public, max-age=86400"
+    for override in [{}, {"ResponseCacheControl": "max-age=60"}]:
+        url = client.generate_presigned_url("get_object", target | override)
+        with urllib.request.urlopen(url) as response:
+            assert response.headers.get_all("Cache-Control") == ["private, no-cache"]
 
 
 def check_withheld_object_is_served_to_its_account_only(fixture):

@@ -5,14 +5,21 @@ use std::hash::Hash;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, watch};
 use tokio::time::Instant;
 
 /// When a fetch began, and its result.
 type Outcome<V> = Arc<OnceCell<(Instant, V)>>;
 
-/// The running fetches, each with the number of its callers.
-pub(super) struct SharedFetches<K, V>(Mutex<HashMap<K, (Outcome<V>, usize)>>);
+struct RunningFetch<V> {
+    outcome: Outcome<V>,
+    caller_count: usize,
+    /// Its channel closes when the fetch ends, or has no caller left.
+    end_signal: watch::Sender<()>,
+}
+
+/// The running fetches.
+pub(super) struct SharedFetches<K, V>(Mutex<HashMap<K, RunningFetch<V>>>);
 
 impl<K, V> Default for SharedFetches<K, V> {
     fn default() -> Self {
@@ -30,9 +37,18 @@ pub(super) struct SharedFetch<'a, K: Hash + Eq, V> {
 }
 
 impl<K: Hash + Eq + Copy, V> SharedFetches<K, V> {
+    /// Waits until the running fetch of `key`, if there is one, has ended.
+    pub async fn wait_for_fetch(&self, key: K) {
+        let receiver = self.0.lock().get(&key).map(|fetch| fetch.end_signal.subscribe());
+        if let Some(mut receiver) = receiver {
+            let _ = receiver.changed().await;
+        }
+    }
+
     pub fn join_fetch(&self, key: K) -> SharedFetch<'_, K, V> {
         let mut fetches = self.0.lock();
-        let (outcome, caller_count) = fetches.entry(key).or_default();
+        let start_fetch = || RunningFetch { outcome: Arc::default(), caller_count: 0, end_signal: Default::default() };
+        let RunningFetch { outcome, caller_count, .. } = fetches.entry(key).or_insert_with(start_fetch);
         *caller_count += 1;
         SharedFetch { fetches: self, key, outcome: outcome.clone(), is_new: *caller_count == 1 }
     }
@@ -53,7 +69,9 @@ impl<K: Hash + Eq, V: Clone> SharedFetch<'_, K, V> {
 impl<K: Hash + Eq, V> Drop for SharedFetch<'_, K, V> {
     fn drop(&mut self) {
         let mut fetches = self.fetches.0.lock();
-        if let Some((_, caller_count)) = fetches.get_mut(&self.key).filter(|it| Arc::ptr_eq(&it.0, &self.outcome)) {
+        if let Some(RunningFetch { caller_count, .. }) =
+            fetches.get_mut(&self.key).filter(|it| Arc::ptr_eq(&it.outcome, &self.outcome))
+        {
             *caller_count -= 1;
             if *caller_count == 0 {
                 fetches.remove(&self.key);
@@ -78,7 +96,8 @@ mod tests {
         assert_eq!(tokio::join!(biased; fetch_value(1), fetch_value(2)), (1, 1));
         let (cancelled, value) = tokio::join!(biased; timeout(second / 2, fetch_value(3)), fetch_value(4));
         assert_eq!((cancelled.ok(), value), (None, 4));
-        assert!(timeout(second / 2, fetch_value(5)).await.is_err());
+        let (cancelled, ()) = tokio::join!(biased; timeout(second / 2, fetch_value(5)), fetches.wait_for_fetch("key"));
+        assert!(cancelled.is_err());
         assert!(fetches.0.lock().is_empty());
     }
 }

@@ -51,6 +51,10 @@ impl SelectionArguments {
         })
     }
 
+    async fn run_with_view(&self, operation: impl AsyncFnOnce(&Archive, View) -> Result<()>) -> Result<()> {
+        self.archive.run_with_view(self.manifest, async |archive| self.fetch_view(archive).await, operation).await
+    }
+
     fn get_path(&self) -> &[u8] {
         let path = self.path.as_deref().unwrap_or_default().as_bytes();
         path.strip_suffix(b"/").unwrap_or(path)
@@ -92,8 +96,8 @@ pub struct ListArguments {
 
 pub async fn list_files(arguments: ListArguments, output: Output) -> Result<()> {
     let ListArguments { selection, manifests, versions } = arguments;
-    let operation = selection.archive.run_with_archive(async |archive, _| {
-        let (view, path) = (selection.fetch_view(archive).await?, selection.get_path());
+    let operation = selection.run_with_view(async |archive, view| {
+        let path = selection.get_path();
         let has_entries = match (manifests, versions) {
             (true, _) => return print_revisions(&*archive.catalog()?, view.revision_id(), output).await,
             (_, true) => print_versions(&view, path, output).await?,
@@ -198,9 +202,8 @@ pub struct RestoreArguments {
 
 pub async fn restore_files(arguments: RestoreArguments, output: Output) -> Result<()> {
     let RestoreArguments { selection, output: output_directory } = arguments;
-    let operation = selection.archive.run_with_archive(async |archive, _| {
-        let (view, path, reporter) =
-            (selection.fetch_view(archive).await?, selection.get_path(), Reporter::new(output));
+    let operation = selection.run_with_view(async |archive, view| {
+        let (path, reporter) = (selection.get_path(), Reporter::new(output));
         if view.list_tree(path).read_entry().await.is_none() {
             selection.check_results(&view, false).await?;
             anyhow::bail!("the catalog of account {} lists no files", archive.account.id);
@@ -245,7 +248,7 @@ pub async fn publish_listing(arguments: PublishArguments, output: Output) -> Res
         }
         tokio::time::timeout(payment.get_timeout(client), client.upload_file(&request)).await??;
         archive.publish_catalog(payment.get_timeout(client)).await?;
-        let text = format!("published {file_count} paths; any account lists them with `ls --manifest {manifest_id}`");
+        let text = format!("published {file_count} paths; anyone lists them with `ls --manifest {manifest_id}`");
         output.print_result(&json!({"manifest_id": manifest_id, "file_count": file_count}), text)
     });
     operation.await

@@ -4,11 +4,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use zinvault_archive::Archive;
-use zinvault_catalog::{Catalog, CatalogClient};
+use zinvault_catalog::{Catalog, CatalogClient, View, fetch_manifest_view};
 use zinvault_client::config::ClientConfig;
 use zinvault_client::{AccountKey, Client};
+use zinvault_ledger::ids::FileId;
 
 /// The default time that a small file may wait for its receipt: one hour at production timing.
 const DEFAULT_TIMEOUT_BLOCK_COUNT: u32 = 360;
@@ -38,6 +39,12 @@ impl ConfigArguments {
         client.save_checkpoint().await;
         result
     }
+}
+
+async fn check_account(client: &Client, account: &AccountKey) -> Result<()> {
+    // Uploads retry until their timeout, so a network that is wholly unreachable is reported here.
+    client.check_reachable().await?;
+    Ok(client.check_account_id(account).await.map(drop)?)
 }
 
 /// Reads the account's key if `config` has one.
@@ -77,10 +84,36 @@ impl ArchiveArguments {
     ) -> Result<T> {
         let run_operation = async |client: &Arc<Client>, config: &ClientConfig| {
             let account = AccountKey::from_config(config)?;
-            // Uploads retry until their timeout, so a network that is wholly unreachable is reported here.
-            client.check_reachable().await?;
-            client.check_account_id(&account).await?;
+            check_account(client, &account).await?;
             operation(&Archive::new(client.clone(), account, &self.receipt_dir), config).await
+        };
+        self.config.run_with_client(run_operation).await
+    }
+
+    /// Like [`Self::run_with_archive`], for an operation that reads the result of `fetch_view`.
+    ///
+    /// If the configuration has no key, the view is that of the published manifest `manifest_id`.
+    pub async fn run_with_view<T>(
+        &self,
+        manifest_id: Option<FileId>,
+        fetch_view: impl AsyncFnOnce(&Archive) -> Result<View>,
+        operation: impl AsyncFnOnce(&Archive, View) -> Result<T>,
+    ) -> Result<T> {
+        let run_operation = async |client: &Arc<Client>, config: &ClientConfig| {
+            if let Some(manifest_id) = manifest_id.filter(|_| config.key_file.is_none()) {
+                let archive = Archive::new(client.clone(), AccountKey::generate_anonymous(), &self.receipt_dir);
+                let view = fetch_manifest_view(client, manifest_id).await;
+                return operation(
+                    &archive,
+                    view.context("without a key_file, --manifest must be a published manifest")?,
+                )
+                .await;
+            }
+            let archive = Archive::new(client.clone(), AccountKey::from_config(config)?, &self.receipt_dir);
+            // The check's error is the more useful one.
+            let view = async { Ok(fetch_view(&archive).await) };
+            let ((), view) = tokio::try_join!(check_account(client, &archive.account), view)?;
+            operation(&archive, view?).await
         };
         self.config.run_with_client(run_operation).await
     }
