@@ -1,7 +1,6 @@
 #!/usr/bin/env bash
 # Usage: scripts/measure-client.sh MEASUREMENT NUMBER [DEVNET_OPTION]...
 # Measures the client side on a new local network. Needs curl, jq and GNU time.
-#   reads COUNT         latency of COUNT gateway reads of 280 KB, also with a frozen holder
 #   receipt-delay COUNT time from the k-th block to the response, for COUNT uploads through the gateway
 #   large-file MIB      time and peak memory of put and get, and the gateway's read rate
 #   interfaces COUNT    the command line, the gateway and the library, on one file and on COUNT
@@ -52,22 +51,6 @@ print_latency() {
 }
 
 # Runs the requests in reads.curl one after another, on one connection.
-print_read_latency() {
-    curl -sSf --fail-early -w '%{time_total}\n' -K reads.curl | print_latency "$1"
-}
-
-measure_reads() {
-    create_files filings "$number" 280000
-    measure_command "put of $number files of 280 KB" put filings --no-manifest
-    jq -r --arg url "$files_url" '"url = \($url)/\(.file_id)\noutput = /dev/null"' result.json >reads.curl
-    print_read_latency "gateway read of each"
-    holder_id=$(jq -r '.replicas[0].operator_id' "$(jq -rs '.[0].receipt_path' result.json)")
-    holder_pid=$(jq --arg id "$holder_id" '.nodes[] | select(.operator_id == $id) | .pid' cluster.json)
-    kill -STOP "$holder_pid"
-    print_read_latency "the same with a frozen holder"
-    kill -CONT "$holder_pid"
-}
-
 measure_receipt_delay() {
     for index in $(seq "$number"); do
         curl -sSf -H "$authorization" --data "file $index" "$files_url?wait_ms=600000" >receipt.json
