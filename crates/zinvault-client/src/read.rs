@@ -154,15 +154,20 @@ impl FileReader {
         let ReadState { downlink, read_ahead_permits, .. } = &source.client.reads;
         let limits = ReadLimits { downlink: downlink.clone(), permits: read_ahead_permits.clone(), priority };
         let last_index = count_segments(size) - 1;
-        // Many long reads must not each hold their last segment throughout. A queued read has reserved that memory.
         let is_long = segment_indices.end - segment_indices.start > MAX_SINGLE_HOLDER_SEGMENTS;
-        last_segment.take_if(|_| !segment_indices.contains(&last_index) || cache.is_some() && is_long);
+        last_segment.take_if(|_| !segment_indices.contains(&last_index));
+        // A long read holds its last segment throughout only while memory is plentiful.
+        let has_memory =
+            is_long && last_segment.is_some() && read_ahead_permits.available_permits() > MAX_READ_AHEAD_PARTS / 2;
+        let mut last_permit = has_memory.then(|| read_ahead_permits.clone().try_acquire_owned().ok()).flatten();
+        last_segment.take_if(|_| is_long && last_permit.is_none());
         if is_long {
             source.start_holder_lookup();
         }
         let prepare_fetch = move |segment_index| {
             let (source, cache, range) = (source.clone(), cache.clone(), range.clone());
             let known_bytes = last_segment.take_if(|_| segment_index == last_index);
+            last_permit.take_if(|_| known_bytes.is_some());
             let length = if known_bytes.is_some() { 0 } else { compute_segment_length(size, segment_index) };
             let fetch_segment = move |reservation| async move {
                 let segment = match (known_bytes, cache) {

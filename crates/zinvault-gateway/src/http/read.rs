@@ -41,6 +41,7 @@ pub(super) async fn get_file(
     FileIdParameter(file_id): FileIdParameter,
     request: Request,
 ) -> Result<Response, WireError> {
+    services.read_admission.wait_for_turn().await;
     let (Parts { method, headers, .. }, _) = request.into_parts();
     let account =
         headers.contains_key(header::AUTHORIZATION).then(|| authenticate_account(&services.accounts, &headers));

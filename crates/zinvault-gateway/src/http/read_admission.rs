@@ -1,4 +1,4 @@
-//! Bounds the reads that wait for a holder.
+//! Bounds the reads that wait for a holder, and those that wait for a core.
 
 use std::time::Duration;
 
@@ -11,22 +11,32 @@ use super::ADMISSION_TIMEOUT;
 
 /// The reads that are fetching their first segment. The server bounds the segments that wait for a client.
 const MAX_CONCURRENT_READS: usize = 1024;
+/// For each worker thread, the reads that may be in the runtime's queue.
+const TURNS_PER_WORKER: usize = 32;
 /// After a refusal, no read waits for a permit for this long.
 const OVERLOAD_PERIOD: Duration = Duration::from_secs(1);
 
 /// A burst of reads waits for permits. While an overload lasts, a read that finds none is refused at once.
 pub(super) struct ReadAdmission {
     permits: Semaphore,
+    turns: Semaphore,
     refusal_time: Mutex<Option<Instant>>,
 }
 
 impl Default for ReadAdmission {
     fn default() -> Self {
-        Self { permits: Semaphore::new(MAX_CONCURRENT_READS), refusal_time: Mutex::default() }
+        let turns = Semaphore::new(TURNS_PER_WORKER * tokio::runtime::Handle::current().metrics().num_workers());
+        Self { permits: Semaphore::new(MAX_CONCURRENT_READS), turns, refusal_time: Mutex::default() }
     }
 }
 
 impl ReadAdmission {
+    /// Makes a crowd of reads queue here instead of in the runtime, where each step of an upload would wait behind it.
+    pub async fn wait_for_turn(&self) {
+        let _turn = self.turns.acquire().await;
+        tokio::task::yield_now().await;
+    }
+
     /// Takes a permit, which the caller must not hold while it waits for its client.
     pub async fn acquire_permit(&self) -> Result<SemaphorePermit<'_>, WireError> {
         let is_overloaded = self.refusal_time.lock().is_some_and(|time| time.elapsed() < OVERLOAD_PERIOD);
@@ -44,6 +54,29 @@ impl ReadAdmission {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn other_task_waits_for_few_of_many_reads() {
+        use std::sync::Arc;
+        use std::sync::atomic::{AtomicUsize, Ordering};
+
+        let (admission, read_count) = (Arc::new(ReadAdmission::default()), Arc::new(AtomicUsize::new(0)));
+        for _ in 0..5000 {
+            let (admission, read_count) = (admission.clone(), read_count.clone());
+            tokio::spawn(async move {
+                loop {
+                    admission.wait_for_turn().await;
+                    read_count.fetch_add(1, Ordering::Relaxed);
+                }
+            });
+        }
+        while read_count.load(Ordering::Relaxed) < 10_000 {
+            tokio::task::yield_now().await;
+        }
+        let first_count = read_count.load(Ordering::Relaxed);
+        let last_count = tokio::spawn(async move { read_count.load(Ordering::Relaxed) }).await.unwrap();
+        assert!(last_count - first_count <= TURNS_PER_WORKER, "{} reads ran first", last_count - first_count);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn burst_waits_and_lasting_overload_is_refused_at_once() {

@@ -88,6 +88,11 @@ impl Session<'_> {
         Ok(s3s::Body::http_body_unsync(body).into())
     }
 
+    async fn prepare_read(&self) {
+        self.catalog.refresh_ahead();
+        self.backend.services.read_admission.wait_for_turn().await;
+    }
+
     /// Fails if `request` is presigned and the public may not read the object `entry`.
     async fn check_presigned_access<T>(&self, request: &S3Request<T>, entry: &Entry) -> S3Result<()> {
         if !is_presigned(&request.uri) {
@@ -103,7 +108,7 @@ impl Session<'_> {
     }
 
     pub async fn get_object(&self, request: S3Request<GetObjectInput>) -> S3Result<S3Response<GetObjectOutput>> {
-        self.catalog.refresh_ahead();
+        self.prepare_read().await;
         let input = &request.input;
         let entry = self.get_entry(&input.bucket, &input.key, input.version_id.as_deref()).await?;
         let selection = select_content(&request, &entry, input.range);
@@ -119,7 +124,7 @@ impl Session<'_> {
     }
 
     pub async fn head_object(&self, request: S3Request<HeadObjectInput>) -> S3Result<S3Response<HeadObjectOutput>> {
-        self.catalog.refresh_ahead();
+        self.prepare_read().await;
         let input = &request.input;
         let entry = self.get_entry(&input.bucket, &input.key, input.version_id.as_deref()).await?;
         self.check_presigned_access(&request, &entry).await?;

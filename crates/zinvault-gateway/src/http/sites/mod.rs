@@ -179,6 +179,7 @@ async fn handle_request(
     uri: Uri,
     headers: HeaderMap,
 ) -> Result<Response, WireError> {
+    services.read_admission.wait_for_turn().await;
     let target = uri.path().strip_prefix(ROUTE_PREFIX).unwrap_or_default();
     let (name, encoded_path) = target.split_once('/').map_or((target, None), |(name, path)| (name, Some(path)));
     let site = services.sites.by_name.get(name).ok_or_else(build_not_found)?;
