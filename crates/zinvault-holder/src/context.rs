@@ -24,6 +24,10 @@ pub(crate) struct Context {
     /// The Unix time less the monotonic time, wrapping, as of the latest view.
     pub unix_offset_ms: u64,
     pub free_disk_bytes: u64,
+    /// How long the disk has recently taken for a sync.
+    pub sync_ms: u64,
+    /// Whether the operator takes no new work because of that.
+    pub is_withdrawn: bool,
     /// The volumes whose stored versions get no seal record, because they are unusable or await a scan.
     pub unrecordable_ids: BTreeSet<VolumeId>,
     pub actions: VecDeque<Action>,

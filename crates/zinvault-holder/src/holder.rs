@@ -62,6 +62,8 @@ impl Holder {
             unix_offset_ms: view.tip.state.timestamp_ms().wrapping_sub(now_ms),
             view,
             free_disk_bytes: 0,
+            sync_ms: 0,
+            is_withdrawn: false,
             unrecordable_ids: BTreeSet::new(),
             actions: VecDeque::new(),
             timeout_ms: now_ms,
@@ -124,6 +126,7 @@ impl Holder {
             Event::CopyScanned { volume_id, is_usable } => self.inventory.handle_scan(context, volume_id, is_usable),
             Event::ShardsEncoded { task, result } => self.shard_signer.handle_result(context, &task, result),
             Event::OperatorsProbed { reachable_ids } => sealing.handle_probe_result(context, &reachable_ids),
+            Event::SyncMeasured { duration_ms } => context.sync_ms = duration_ms,
             Event::DiskMeasured { free_bytes } => {
                 context.free_disk_bytes = free_bytes;
                 report_disk_status(context, outbox);
@@ -213,13 +216,13 @@ impl Holder {
 }
 
 /// Tells the ledger when the operator can take no more replicas, and when it can again.
-fn report_disk_status(context: &Context, outbox: &mut Outbox) {
+pub(crate) fn report_disk_status(context: &Context, outbox: &mut Outbox) {
     let Some(operator) = context.tip().get_operator(&context.operator_id).filter(|_| context.view.is_synced()) else {
         return;
     };
     let (free_bytes, volume_bytes) = (context.free_disk_bytes, context.parameters().volume_bytes);
     let margin_bytes = if operator.is_disk_full { volume_bytes } else { volume_bytes / FULL_THRESHOLD_DIVISOR };
-    let is_full = free_bytes < operator.usage.backlog_bytes.saturating_add(margin_bytes);
+    let is_full = context.is_withdrawn || free_bytes < operator.usage.backlog_bytes.saturating_add(margin_bytes);
     if is_full != operator.is_disk_full && outbox.push_record(OperatorAction::SetDiskFull(is_full)) {
         tracing::warn!(free_bytes, is_full, "reporting a change of the disk status to the ledger");
     }

@@ -149,6 +149,10 @@ pub enum Event {
     DiskMeasured {
         free_bytes: u64,
     },
+    /// The disk's recent time for a sync has changed.
+    SyncMeasured {
+        duration_ms: u64,
+    },
     /// The task's shard is durably staged, unless `result` has the cause of a failure.
     ShardsEncoded {
         task: EncodingTask,

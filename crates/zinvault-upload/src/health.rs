@@ -53,3 +53,32 @@ impl LatencyEstimate {
         self.scaled_latency_ms.saturating_mul(3) / 8
     }
 }
+
+/// The mean and the mean deviation of the time to an acknowledgement, smoothed as TCP does for its round trip.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct AcknowledgementTimes {
+    sample_count: u32,
+    mean_ms: u64,
+    deviation_ms: u64,
+}
+
+impl AcknowledgementTimes {
+    /// Fewer samples say little about the other entry holders.
+    const MIN_SAMPLE_COUNT: u32 = 8;
+
+    pub fn record_duration(&mut self, duration_ms: u64) {
+        if self.sample_count == 0 {
+            (self.mean_ms, self.deviation_ms) = (duration_ms, duration_ms / 2);
+        }
+        self.sample_count = self.sample_count.saturating_add(1);
+        self.deviation_ms =
+            self.deviation_ms.saturating_mul(7).saturating_add(self.mean_ms.abs_diff(duration_ms)).div_ceil(8);
+        self.mean_ms = self.mean_ms.saturating_mul(7).saturating_add(duration_ms).div_ceil(8);
+    }
+
+    /// Returns the time after which a transfer is overdue whose bytes may need `transmission_ms`, if that is known.
+    pub fn find_timeout_ms(&self, transmission_ms: u64) -> Option<u64> {
+        let margin_ms = self.deviation_ms.saturating_mul(4).max(self.mean_ms).max(transmission_ms);
+        (self.sample_count >= Self::MIN_SAMPLE_COUNT).then_some(self.mean_ms.saturating_add(margin_ms))
+    }
+}

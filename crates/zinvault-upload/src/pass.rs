@@ -130,6 +130,9 @@ impl SendPass {
                 let (now_ms, size) = (context.now_ms, self.deal.size);
                 context.window.record_delivery(now_ms, self.start_mark, transfer.start_ms, size, self.is_bulk);
                 context.router.record_success(*target);
+                if !self.is_bulk {
+                    context.router.acknowledgement_times.record_duration(now_ms.saturating_sub(transfer.start_ms));
+                }
                 (self.may_be_accepted, self.accepting_target, self.result) = (true, Some(*target), Some(Ok(())));
             }
             Ok(()) => {
@@ -301,6 +304,8 @@ impl SendPass {
     }
 
     /// Allows for an answer, for twice the time that the buffered bytes need, and for the copies to the co-holders.
+    ///
+    /// For a small file, the times of the recent acknowledgements can shorten that.
     fn compute_hedge_delay_ms(&self, context: &Context, transfer: &Transfer) -> u64 {
         let response_ms =
             context.window.get_response_timeout_ms().max(context.time_unit_ms() / 5).max(MIN_HEDGE_DELAY_MS);
@@ -310,7 +315,11 @@ impl SendPass {
         let rate = own_rate.max(context.window.get_transfer_rate()).max(1);
         let is_sent = transfer.sent_bytes >= self.deal.size;
         let replication_ms = if is_sent { self.deal.size / MIN_REPLICATION_BYTES_PER_MS } else { 0 };
-        response_ms.saturating_add(buffered_bytes.saturating_mul(2_000).div_ceil(rate)).saturating_add(replication_ms)
+        let transmission_ms = buffered_bytes.saturating_mul(2_000).div_ceil(rate).saturating_add(replication_ms);
+        let max_delay_ms = response_ms.saturating_add(transmission_ms);
+        let measured_ms =
+            context.router.acknowledgement_times.find_timeout_ms(transmission_ms).filter(|_| !self.is_bulk);
+        measured_ms.map_or(max_delay_ms, |delay_ms| delay_ms.clamp(MIN_HEDGE_DELAY_MS, max_delay_ms))
     }
 
     fn build_error(&self) -> UploadError {

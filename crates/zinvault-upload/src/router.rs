@@ -11,6 +11,7 @@ use zinvault_ledger::upload_order::{MAX_OPEN_VOLUMES, MIN_ACTIVE_VOLUMES, Upload
 use zinvault_wire::{Retry, RetryScope, VolumeRateLimiter};
 
 use crate::NodeHealth;
+use crate::health::AcknowledgementTimes;
 
 /// The bounds on the pause that a refusal can ask for.
 const MIN_PAUSE_MS: u64 = 100;
@@ -96,6 +97,8 @@ pub struct Router {
     records: BTreeMap<Target, TargetRecord>,
     account_pause_ends_ms: BTreeMap<(Target, AccountId), u64>,
     asking_end_ms: u64,
+    /// Of the small files.
+    pub(crate) acknowledgement_times: AcknowledgementTimes,
 }
 
 impl Router {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 
-use rand::seq::IteratorRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use zinvault_ledger::batch::MAX_DEMAND_POSITIONS;
@@ -32,6 +32,8 @@ const ROUTINE_PERIOD_UNITS: u64 = 6;
 const MIN_ROUTINE_SPACING_MS: u64 = 50;
 /// The time units between checks of a random operator. They find a volume whose holders have all died.
 const OUTSIDE_PERIOD_UNITS: u64 = 3;
+/// The copies of that operator among which the first with attested chunks is checked.
+const MAX_OUTSIDE_DRAW_COUNT: usize = 32;
 /// Above this many unfinished checks, routine ones are skipped until their next period.
 const MAX_RUNNING_COUNT: usize = 1_024;
 /// Routine checks start in this many groups in each time unit.
@@ -261,9 +263,12 @@ impl SpotChecks {
     fn draw_outside_replica<'a>(&mut self, state: &'a State, own_id: &OperatorId) -> Option<(VolumeId, &'a Replica)> {
         let others = state.list_operators().filter(|operator| operator.id != *own_id && !operator.is_suspended);
         let holder_id = others.choose(&mut self.rng)?.id;
-        (state.list_operator_volumes(&holder_id))
-            .filter_map(|volume| Some((volume.id, volume.find_replica(&holder_id).filter(|it| is_checkable(it))?)))
-            .choose(&mut self.rng)
+        let mut volume_ids = Vec::from_iter(state.list_operator_copies(&holder_id).map(|copy| copy.volume_id));
+        // Reading a volume decodes it, so only the drawn ones are read.
+        let (drawn_ids, _) = volume_ids.partial_shuffle(&mut self.rng, MAX_OUTSIDE_DRAW_COUNT);
+        drawn_ids
+            .iter()
+            .find_map(|&volume_id| Some((volume_id, find_checkable_replica(state, (volume_id, holder_id))?)))
     }
 
     fn start_check(&mut self, context: &mut Context, volume_id: VolumeId, replica: &Replica, new_start: Option<u64>) {

@@ -1,11 +1,16 @@
-//! Which co-holders are asked for acknowledgements, and when one that gives none is reported to the ledger.
+//! Which co-holders are asked for acknowledgements, and when a silent or slow one is reported to the ledger.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use zinvault_ledger::ids::OperatorId;
 use zinvault_ledger::records::OperatorAction;
+use zinvault_ledger::volume::Volume;
+use zinvault_wire::{ErrorCode, WireError};
 
+use super::co_holder_probes::CoHolderProbes;
+use super::slow_disk::SlowDisk;
 use crate::context::Context;
+use crate::holder::report_disk_status;
 use crate::outbox::Outbox;
 
 /// A co-holder is avoided for a time unit after a failure. Consecutive failures double that up to this many times.
@@ -33,9 +38,22 @@ pub(super) struct CoHolders {
     silences: BTreeMap<OperatorId, Silence>,
     /// The co-holders whose latest failure has made them silent.
     unreported_ids: BTreeSet<OperatorId>,
+    pub probes: CoHolderProbes,
+    slow_disk: SlowDisk,
 }
 
 impl CoHolders {
+    /// Refuses uploads to `volume` while the probes show that one of its holders is silent or slow.
+    pub fn check_conditions(&self, context: &Context, volume: &Volume) -> Result<(), WireError> {
+        let find_fault = |id: OperatorId| match id == context.operator_id {
+            true => self.probes.is_slow_disk(context.sync_ms).then_some((id, "slow")),
+            false => Some((id, self.probes.find_fault(context, &id)?)),
+        };
+        volume.holder_ids().into_iter().find_map(find_fault).map_or(Ok(()), |(id, fault)| {
+            Err(WireError::new(ErrorCode::NoWritableVolume, format!("holder {id} of volume {} is {fault}", volume.id)))
+        })
+    }
+
     /// Returns whether the co-holder may be asked now.
     pub fn check_availability(&mut self, context: &Context, id: OperatorId, is_bulk: bool, is_connected: bool) -> bool {
         if is_connected {
@@ -66,14 +84,28 @@ impl CoHolders {
         }
     }
 
-    /// Asks the ledger to close the open volumes that this operator shares with a co-holder that has become silent.
-    pub fn report_silent_holders(&mut self, context: &Context, outbox: &mut Outbox) {
+    /// Probes the co-holders, and asks the ledger to close the open volumes of those that are silent or slow.
+    pub fn advance(&mut self, context: &mut Context, outbox: &mut Outbox) {
+        for holder_id in self.probes.advance(context) {
+            self.unreported_ids.insert(holder_id);
+            // While the request is open, senders skip its later volumes, and it is not drawn as a standby.
+            let state = context.tip();
+            if self.probes.is_silent(context, &holder_id) && state.may_request_heartbeat(&holder_id, state.height()) {
+                outbox.push_record(OperatorAction::RequestHeartbeats(vec![holder_id]));
+            }
+        }
+        self.slow_disk.advance(context, &self.probes);
+        if std::mem::replace(&mut context.is_withdrawn, self.slow_disk.is_withdrawn()) != context.is_withdrawn {
+            report_disk_status(context, outbox);
+        }
         for holder_id in std::mem::take(&mut self.unreported_ids) {
             for volume in context.tip().list_open_volumes() {
                 if [context.operator_id, holder_id].iter().all(|id| volume.holder_ids().contains(id))
                     && !volume.silence_reports.contains(&(context.operator_id, holder_id))
+                    && outbox.push_record(OperatorAction::ReportSilentHolder { volume_id: volume.id, holder_id })
                 {
-                    outbox.push_record(OperatorAction::ReportSilentHolder { volume_id: volume.id, holder_id });
+                    let fault = self.probes.find_fault(context, &holder_id).unwrap_or("refusing uploads");
+                    tracing::info!(volume_id = volume.id, %holder_id, fault, "reporting a co-holder");
                 }
             }
         }

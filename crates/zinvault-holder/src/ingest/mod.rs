@@ -4,11 +4,13 @@
 //! its co-holders' acknowledgements. Any other operator relays an upload to an entry holder. The driver moves the bytes
 //! and verifies digests and signatures.
 
+mod co_holder_probes;
 mod co_holders;
 mod relay;
 mod replication;
 mod reservations;
 mod sealer_limits;
+mod slow_disk;
 mod standby_copies;
 mod volume_selection;
 
@@ -30,6 +32,7 @@ use zinvault_seal::Hash;
 use zinvault_upload::Router;
 use zinvault_wire::{ErrorCode, MAX_BUFFERED_FILE_SIZE, RetryScope, WireError};
 
+pub use self::co_holder_probes::{HolderCondition, ProbeResult};
 use self::co_holders::CoHolders;
 pub use self::relay::Relay;
 use self::replication::Replications;
@@ -108,6 +111,12 @@ pub enum IngestAction {
         volume_id: VolumeId,
         upload_ids: Vec<UploadId>,
     },
+    /// Ask a co-holder for its [`Ingest::measure_condition`]. Report [`IngestEvent::HolderProbed`].
+    ProbeHolder {
+        operator_id: OperatorId,
+        transport_key: PublicKey,
+        timeout_ms: u64,
+    },
     RefuseUploads {
         error: WireError,
         upload_ids: Vec<UploadId>,
@@ -123,6 +132,10 @@ pub enum IngestEvent {
         deal: KeyedDeal,
         volume_id: VolumeId,
         is_streamed: bool,
+    },
+    HolderProbed {
+        operator_id: OperatorId,
+        result: ProbeResult,
     },
     UploadsStaged {
         group_id: u64,
@@ -165,6 +178,11 @@ impl Ingest<'_> {
     pub fn reserve_upload(&mut self, deal: &Deal) -> Result<DealId, WireError> {
         self.update_for_tip();
         self.state.reservations.reserve_deal(self.context, deal, true)
+    }
+
+    /// Returns the answer to a co-holder's probe.
+    pub fn measure_condition(&self) -> HolderCondition {
+        HolderCondition::measure(self.context)
     }
 
     /// Ends one reservation of `deal_id`. The capacity stays reserved if the holder has acknowledged the deal.

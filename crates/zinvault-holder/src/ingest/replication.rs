@@ -111,6 +111,9 @@ impl Ingest<'_> {
                 queue.uploads.push((upload_id, deal));
                 queue.byte_count = queue.byte_count.saturating_add(deal.deal.body_length());
             }
+            IngestEvent::HolderProbed { operator_id, result } => {
+                self.state.co_holders.probes.handle_result(self.context, &operator_id, result);
+            }
             IngestEvent::UploadsStaged { group_id, result } => {
                 let Some(group) = self.state.replications.groups.remove(&group_id) else { return };
                 match result {
@@ -124,7 +127,8 @@ impl Ingest<'_> {
 
     pub(crate) fn advance(&mut self, outbox: &mut Outbox) {
         self.state.reservations.update_for_tip(self.context);
-        self.state.co_holders.report_silent_holders(self.context, outbox);
+        self.state.co_holders.advance(self.context, outbox);
+        self.fail_offers_to_silent_holders();
         let (now_ms, mut due_ids) = (self.context.now_ms, Vec::new());
         self.state.replications.queues.retain(|&volume_id, queue| {
             let has_uploads = !queue.uploads.is_empty();
@@ -132,6 +136,19 @@ impl Ingest<'_> {
             has_uploads || now_ms < queue.next_group_ms.max(queue.pause_end_ms) || !queue.rate_limiter.is_idle(now_ms)
         });
         due_ids.into_iter().for_each(|volume_id| self.start_queued_group(volume_id));
+    }
+
+    /// The senders can then use another volume long before the offers time out.
+    fn fail_offers_to_silent_holders(&mut self) {
+        let mut offer_ids = Vec::new();
+        for (&group_id, group) in self.state.replications.groups.iter().filter(|(_, group)| !group.is_streamed) {
+            let silent =
+                group.unanswered.iter().find(|it| self.state.co_holders.probes.is_silent(self.context, &it.id));
+            offer_ids.extend(silent.map(|co_holder| OfferId { group_id, co_holder_id: co_holder.id }));
+        }
+        for offer_id in offer_ids {
+            self.handle_answer(offer_id, Err(OfferRefusal { is_busy: true, reason: "it answers no probe".to_owned() }));
+        }
     }
 
     fn push_action(&mut self, action: IngestAction) {

@@ -118,6 +118,7 @@ impl Ingest<'_> {
         is_bulk: bool,
         is_connected: impl Fn(&PublicKey) -> bool,
     ) -> Result<(), WireError> {
+        self.state.co_holders.check_conditions(self.context, volume)?;
         for CoHolder { id, keys } in list_co_holders(self.context, volume) {
             if !self.state.co_holders.check_availability(self.context, id, is_bulk, is_connected(&keys.transport_key)) {
                 let message = format!("holder {id} of volume {} is unavailable", volume.id);

@@ -5,6 +5,7 @@ mod audits;
 mod decoding;
 mod ingest;
 mod plans;
+mod probes;
 mod sealing;
 mod standbys;
 mod support;

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use zinvault_consensus::{ChainBlock, ChainPoint, ChainView, Engine, EngineConfig, RealBackend};
+use zinvault_holder::ingest::{IngestAction, IngestEvent, ProbeResult};
 use zinvault_holder::{Action, Event, Holder, HolderConfig};
 use zinvault_ledger::batch::VerifiedBatch;
 use zinvault_ledger::ids::{OperatorId, VolumeId};
@@ -76,7 +77,7 @@ impl ViewedChain {
             let config = HolderConfig { operator_id, signer, secret_seed: operator_id.0 };
             let mut holder = Holder::new(now_ms, config, view.clone());
             holder.handle_event(now_ms, Event::DiskMeasured { free_bytes: 1 << 50 });
-            (operator_id, TestHolder { holder, now_ms })
+            (operator_id, TestHolder { holder, now_ms, answers_probes: true })
         };
         self.chain.state.list_operators().map(|operator| start_holder(operator.id)).collect()
     }
@@ -90,6 +91,8 @@ fn convert_block(built: BuiltBlock) -> Arc<ChainBlock> {
 pub struct TestHolder {
     pub holder: Holder,
     pub now_ms: u64,
+    /// Whether its co-holders answer its probes at once.
+    pub answers_probes: bool,
 }
 
 impl TestHolder {
@@ -116,7 +119,17 @@ impl TestHolder {
     }
 
     pub fn take_actions(&mut self) -> Vec<Action> {
-        std::iter::from_fn(|| self.holder.poll_action()).collect()
+        let mut actions = Vec::new();
+        while let Some(action) = self.holder.poll_action() {
+            match action {
+                Action::Ingest(IngestAction::ProbeHolder { operator_id, .. }) if self.answers_probes => {
+                    let event = IngestEvent::HolderProbed { operator_id, result: ProbeResult::Answered(None) };
+                    self.holder.handle_event(self.now_ms, Event::Ingest(event));
+                }
+                action => actions.push(action),
+            }
+        }
+        actions
     }
 }
 

@@ -30,6 +30,10 @@ pub(super) async fn serve_requests(ingest: Arc<Ingest>) -> anyhow::Result<()> {
     let byte_permits = Arc::new(Semaphore::new(MAX_ACTIVE_BYTES));
     loop {
         let InboundRequest { peer, body, responder } = ingest.context.network.next_request(Protocol::Ingest).await;
+        if let Some(response) = ingest.answer_probe(&body) {
+            responder.respond(response);
+            continue;
+        }
         let permit = byte_permits.clone().acquire_many_owned((body.len() + REQUEST_OVERHEAD_BYTES) as u32).await?;
         let ingest = ingest.clone();
         tokio::spawn(async move {

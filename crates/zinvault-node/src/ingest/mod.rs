@@ -8,6 +8,7 @@ mod co_holder;
 mod early_upload;
 mod errors;
 mod messages;
+mod probe;
 mod range_transfer;
 mod relay;
 mod replication;

@@ -84,6 +84,9 @@ impl Ingest {
                 };
                 vec![submit_batch.boxed()]
             }
+            IngestAction::ProbeHolder { operator_id, transport_key, timeout_ms } => {
+                vec![self.probe_holder(operator_id, transport_key, timeout_ms).boxed()]
+            }
             IngestAction::RefuseUploads { error, upload_ids } => {
                 self.finish_uploads(&upload_ids, &Err(error));
                 Vec::new()

@@ -7,10 +7,12 @@ use zinvault_holder::Event;
 use zinvault_store::{StoreResult, durable};
 
 use super::Sealer;
+use crate::disk_health::DiskHealth;
 use crate::{NodeContext, run_blocking};
 
 /// Left free for the chain store and the file index, so that a node with a full disk still votes and restarts.
 const RESERVED_BYTES: u64 = 256 << 20;
+const SYNC_STEP_MS: u64 = 50;
 
 pub(super) async fn monitor_disk(sealer: Arc<Sealer>) -> anyhow::Result<()> {
     let context = &sealer.context;
@@ -40,6 +42,16 @@ pub(super) async fn monitor_disk(sealer: Arc<Sealer>) -> anyhow::Result<()> {
             free_gauge.set(free_bytes.try_into().unwrap_or(i64::MAX));
         }
         sleep_until(interval_end).await;
+    }
+}
+
+/// Tells the holder of each change of the disk's sync time by [`SYNC_STEP_MS`].
+pub(super) async fn forward_sync_durations(sealer: Arc<Sealer>) -> anyhow::Result<()> {
+    let round_duration = |health: &DiskHealth| health.sync_duration.as_millis() as u64 / SYNC_STEP_MS * SYNC_STEP_MS;
+    let (mut health, mut duration_ms) = (sealer.context.disk_health.subscribe(), 0);
+    loop {
+        duration_ms = round_duration(&*health.wait_for(|health| round_duration(health) != duration_ms).await?);
+        sealer.holder.send_event(Event::SyncMeasured { duration_ms });
     }
 }
 

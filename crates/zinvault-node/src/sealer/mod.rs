@@ -135,5 +135,6 @@ pub(crate) fn start(
     context.spawn_service("presealing", presealing::remove_stale_pieces(sealer.clone()));
     context.spawn_service("storage maintenance", maintenance::run_maintenance(sealer.clone()));
     context.spawn_service("disk monitor", disk_monitor::monitor_disk(sealer.clone()));
+    context.spawn_service("sync monitor", disk_monitor::forward_sync_durations(sealer.clone()));
     Ok(sealer)
 }

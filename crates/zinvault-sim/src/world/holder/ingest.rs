@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use zinvault_holder::Event;
 use zinvault_holder::ingest::{
-    DealOffer, Destination, Ingest, IngestAction, IngestEvent, OfferId, OfferRefusal, UploadId, get_max_inline_size,
-    get_request_timeout_ms,
+    DealOffer, Destination, Ingest, IngestAction, IngestEvent, OfferId, OfferRefusal, ProbeResult, UploadId,
+    get_max_inline_size, get_request_timeout_ms,
 };
 use zinvault_holder::sealing::SealerRole;
 use zinvault_ledger::crypto::PublicKey;
-use zinvault_ledger::ids::{DealId, VolumeId};
+use zinvault_ledger::ids::{DealId, OperatorId, VolumeId};
 use zinvault_ledger::records::KeyedDeal;
 use zinvault_wire::{ErrorCode, WireError};
 
@@ -19,6 +19,8 @@ use crate::world::{NodeIndex, StreamKind, World};
 
 /// The time that the `fdatasync` of staged files takes.
 const STAGING_DURATION_MS: u64 = 3;
+/// A real probe is answered as soon as its receiver continues. Here it fails after this long, and is repeated.
+const UNANSWERED_PROBE_MS: u64 = 500;
 /// The length of a deal in an offer, and of an acknowledgement.
 const RECORD_BYTES: u64 = 212;
 
@@ -122,8 +124,22 @@ impl World {
                 let result = result.unwrap_or(Ok(())).map_err(|error| WireError::new(ErrorCode::Unavailable, error));
                 self.answer_uploads(index, &upload_ids, &result);
             }
+            IngestAction::ProbeHolder { operator_id, timeout_ms, .. } => {
+                self.probe_holder(index, operator_id, timeout_ms)
+            }
             IngestAction::RefuseUploads { error, upload_ids } => self.answer_uploads(index, &upload_ids, &Err(error)),
         }
+    }
+
+    /// The condition is read when the probe is sent, which is one link delay early.
+    fn probe_holder(&mut self, index: NodeIndex, operator_id: OperatorId, timeout_ms: u64) {
+        let (peer, now_ms) = (self.get_operator_index(&operator_id), self.now_ms());
+        let process = self.can_exchange(index, peer).then(|| self.get_holder_process(peer)).flatten();
+        let (delay_ms, result) = match process.map(|it| it.holder.access_ingest(now_ms).measure_condition()) {
+            Some(condition) => (2 * self.network.get_delay_ms(index, peer), ProbeResult::Answered(Some(condition))),
+            None => (timeout_ms.min(UNANSWERED_PROBE_MS), ProbeResult::Failed),
+        };
+        self.schedule_holder_event(index, delay_ms, Event::Ingest(IngestEvent::HolderProbed { operator_id, result }));
     }
 
     fn answer_uploads(&mut self, index: NodeIndex, upload_ids: &[UploadId], result: &Result<(), WireError>) {

@@ -1,0 +1,54 @@
+# Silent and slow holders under protocol version 4
+
+## Problem
+
+In fe01e26 only uploads revealed a failed holder. An entry holder reported a co-holder after three failed offers and 5 s, so a spare volume with a frozen
+holder failed its first uploads. Nobody reported a frozen entry holder: the volume stayed active until senders had bypassed it for 16 blocks. A slow holder's
+volume was skipped while a record was overdue, and active again as soon as it had caught up. One disk in ten with syncs of 1.5 s gave a p99 over 20 s.
+
+## Design
+
+- Holders of open volumes probe each other. The probe is an offer without deals, which fe01e26 also answers.
+- Silence is judged by the measured round trip. A refusal is cheap and ends with the next answer, so it comes after about a second. A report
+  charges an honest holder too, so it takes 3 s and a newly final block. Without that block, a partition would close every volume when it ends.
+- Slowness is relative to the median of the other probed operators and the prober. An absolute limit would make all operators on one busy machine accuse each other.
+- Only a slow disk makes an operator withdraw by itself, with `SetDiskFull`. That is the only record which also ends its standby copies. Queue delay or a
+  lagging tip would make the busiest operators withdraw in an overload, one after another, and each would spend its budget for disruptions.
+- A sender hedges after the mean time of its acknowledgements plus the greatest of that mean, four deviations, and twice the transmission time.
+
+## Results
+
+Simulated: 100 operators, links of 0 to 200 ms, 20,000 uploads a minute, before the near mesh, so that the p50 is 7 s. The frozen operators include
+their share of the holders of active volumes. Seconds, for three seeds. The switches and the figures' code are in [version-5-failures.patch](version-5-failures.patch).
+
+| | p99 of uploads from 0.5 to 20 s after the freeze: 10%; 20% frozen | p99 from 10 s before to 20 s after: 10%; 20% |
+| --- | --- | --- |
+| neither | 10.7 to 12.8; 17.4 to 23.1 | 24.7 to 27.2; 28.7 to 29.9 |
+| probes | 8.9 to 10.4; 11.4 to 13.4 | 24.4 to 27.3; 28.9 to 30.9 |
+| probes and the measured hedge | 8.4 to 10.6; 11.5 to 12.8 | 24.3 to 27.0; 26.7 to 31.0 |
+
+The hedge alone changes nothing that three seeds can show. Most simulated gateways send too few files to measure anything.
+
+Real processes: three networks of 60 operators at once on 32 cores, one sealing round, links and client links of 0 to 200 ms, 3,000 uploads of 40 KB
+a minute, a tenth of the operators hit, three alternating runs, also before the near mesh. The runs with probes waited 4 to 45 times as long for the machine's host.
+
+| uploads from 10 s before to 20 s after | p50 without; with probes | p95 | p99 |
+| --- | --- | --- | --- |
+| frozen | 7.3 to 8.3; 8.5 to 8.7 | 11.7 to 25.3; 12.2 to 24.4 | 27.0 to 28.0; 26.0 to 27.6 |
+| syncs of 1 s | 7.0 to 7.8; 8.3 to 8.9 | 16.1 to 16.9; 10.8 to 15.4 | 17.7 to 20.7; 19.2 to 23.6 |
+| a mix of slow CPUs, disks and links | 6.9 to 7.4; 8.0 to 8.5 | 8.7 to 15.8; 10.2 to 12.1 | 18.1 to 19.8; 17.1 to 20.3 |
+
+**The p99 at a fault's onset did not improve.** More than 1% of that window's deals are already recorded when the fault is noticed, and
+no record of version 4 frees them before `release_ms`. A second deal for the same bytes would be charged twice if the holder returned. So these rows need
+[release on a report](release-on-report.md).
+
+## Not built
+
+- **Refusing uploads for a silent standby.** It lapses only through deals that wait for it. Those of the first 3 s wait 1.5 s longer on average, and a
+  refusal costs 0.4 s of that (calculated). With a fifth frozen, three volumes in four would refuse at once.
+- **An open connection from each gateway to a spare volume.** It saves one round trip of a hedge, and costs 9,000 idle connections that move with the order.
+
+## Wrong guesses
+
+- Time in which a co-holder was silent first counted as slow time too. After a partition, the first late answer then caused a report. A test found that.
+- A holder that was itself paused saw all its probes as overdue. Its own pause is now subtracted.
