@@ -32,11 +32,13 @@ pub enum Protocol {
     Withholding,
     /// Stripes that are decoded from parity for a replacement. Peers have it from protocol version 4 on.
     Decoding,
+    /// Segments of a large upload, while its sender still receives it. Peers have it from link revision 2 on.
+    IngestPush,
 }
 
 impl Protocol {
     /// All protocols. The index in this list is the number on the wire.
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::Sync,
         Self::Ingest,
         Self::IngestRange,
@@ -47,6 +49,7 @@ impl Protocol {
         Self::Relay,
         Self::Withholding,
         Self::Decoding,
+        Self::IngestPush,
     ];
 }
 

@@ -14,6 +14,7 @@ pub mod emulated_slowness;
 mod holder_driver;
 mod holder_handle;
 mod http;
+mod incoming_file;
 mod ingest;
 pub mod keys;
 pub mod metrics;

@@ -60,6 +60,21 @@ pub fn get_available_bytes(path: &Path) -> StoreResult<u64> {
     Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
 }
 
+/// Frees the disk space of `range`, which then reads as zeros. It does nothing where sparse files are unsupported.
+pub(crate) fn punch_hole(file: &std::fs::File, range: std::ops::Range<u64>) -> std::io::Result<()> {
+    #[cfg(target_os = "linux")]
+    {
+        use rustix::fs::{FallocateFlags, fallocate};
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        match fallocate(file, flags, range.start, range.end - range.start) {
+            Err(rustix::io::Errno::OPNOTSUPP) => {}
+            result => return Ok(result?),
+        }
+    }
+    tracing::debug!(?file, ?range, "the file system cannot free a part of a file");
+    Ok(())
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

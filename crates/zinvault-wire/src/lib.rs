@@ -91,6 +91,7 @@ define_routes! {
     "/rpc/v1/key-owner": KeyOwnerRequest => Option<zinvault_ledger::ids::AccountId>, 1;
     "/rpc/v1/upload-order": UploadOrderRequest => UploadOrder, 1;
     "/rpc/v1/admission": AdmissionRequest => (), 1;
+    "/rpc/v1/upload-offset": UploadOffsetRequest => u64, 1;
     "/rpc/v1/orders": OrdersRequest => (StateAnchor, zinvault_ledger::state::OrderProof), 32;
     "/rpc/v1/owner-segment": SignedOwnerRequest<SegmentRequest> => SegmentResponse, 2;
     "/rpc/v1/owner-recover-segment": SignedOwnerRequest<RecoverSegmentRequest> => Segment, 2;

@@ -13,11 +13,11 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use http::HeaderMap;
-use zinvault_ledger::codec;
 use zinvault_ledger::deal::SignedDeal;
-use zinvault_ledger::ids::{Height, VolumeId};
+use zinvault_ledger::ids::{DealId, Height, VolumeId};
 use zinvault_ledger::state::State;
 use zinvault_ledger::upload_order::{DEAL_OVERHEAD_BYTES, TARGET_VOLUME_RATE, UploadVolume};
+use zinvault_ledger::{Hash, codec};
 
 use crate::{ErrorCode, WireError};
 
@@ -35,6 +35,8 @@ pub const MAX_DEAL_OFFSET: u64 = (MAX_EARLY_REQUEST_LENGTH - MAX_SIGNED_DEAL_LEN
 pub const DEAL_HEADER: &str = "zinvault-deal";
 /// The optional request header with the id of the volume whose entry holder the client expects the operator to be.
 pub const VOLUME_HEADER: &str = "zinvault-volume";
+/// The optional request header of a streamed file that holds the encoded [`Resumption`] in hexadecimal.
+pub const RESUMPTION_HEADER: &str = "zinvault-resumption";
 /// A file up to this size is held in memory on its way. A larger one is streamed.
 pub const MAX_BUFFERED_FILE_SIZE: u64 = 4 << 20;
 /// A node ends an upload whose body arrives more slowly than this.
@@ -68,6 +70,23 @@ pub struct AdmissionRequest {
     pub deal: SignedDeal,
     /// See [`VOLUME_HEADER`].
     pub volume_id: Option<VolumeId>,
+}
+
+/// Lets a later request continue an interrupted one for the same deal.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Resumption {
+    /// A secret between the client and one operator, so that nobody else who knows the deal can add bytes.
+    pub token: Hash,
+    /// The body omits this many of the file's first bytes. It is 0, or the answer to an [`UploadOffsetRequest`].
+    pub offset: u64,
+}
+
+/// Asks an operator how many bytes it has of an interrupted upload: whole segments, or the whole file.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct UploadOffsetRequest {
+    pub deal_id: DealId,
+    /// See [`Resumption::token`].
+    pub token: Hash,
 }
 
 /// The limit on one volume's small files, by the generic cell rate algorithm. Times are those of any monotonic clock.
@@ -118,10 +137,24 @@ pub fn encode_deal_header(deal: &SignedDeal) -> String {
 
 /// Decodes the deal in [`DEAL_HEADER`], without checking its signature.
 pub fn decode_deal_header(headers: &HeaderMap) -> Result<SignedDeal, WireError> {
+    decode_header(headers, DEAL_HEADER)
+}
+
+/// Encodes the value of [`RESUMPTION_HEADER`].
+pub fn encode_resumption_header(resumption: &Resumption) -> String {
+    hex::encode(codec::encode(resumption))
+}
+
+/// Decodes [`RESUMPTION_HEADER`], if it is present.
+pub fn decode_resumption_header(headers: &HeaderMap) -> Result<Option<Resumption>, WireError> {
+    headers.contains_key(RESUMPTION_HEADER).then(|| decode_header(headers, RESUMPTION_HEADER)).transpose()
+}
+
+fn decode_header<T: BorshDeserialize>(headers: &HeaderMap, name: &str) -> Result<T, WireError> {
     let to_error = |cause: &dyn std::fmt::Display| {
-        WireError::new(ErrorCode::BadRequest, format!("invalid {DEAL_HEADER} header: {cause}"))
+        WireError::new(ErrorCode::BadRequest, format!("invalid {name} header: {cause}"))
     };
-    let value = headers.get(DEAL_HEADER).ok_or_else(|| to_error(&"it is missing"))?;
+    let value = headers.get(name).ok_or_else(|| to_error(&"it is missing"))?;
     let bytes = hex::decode(value.as_bytes()).map_err(|error| to_error(&error))?;
     codec::decode(&bytes, MAX_SIGNED_DEAL_LENGTH).map_err(|error| to_error(&error))
 }

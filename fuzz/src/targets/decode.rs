@@ -28,6 +28,7 @@ pub fn list_cases() -> Vec<Case> {
     };
     let routes = [
         build_route_cases::<wire::TipRequest>(None),
+        build_route_cases::<wire::UploadOffsetRequest>(None),
         build_route_cases::<wire::EventsRequest>(Some(vec![Default::default()])),
         build_route_cases::<wire::NextEventsRequest>(None),
         build_route_cases::<wire::ReceiptsRequest>(Some(Default::default())),

@@ -96,6 +96,18 @@ fn list_ingest_cases() -> Vec<Case> {
         ]),
         build_borsh_case::<ingest::RangeRequest>([]),
         build_borsh_case::<ingest::RelayRequest>([]),
+        build_borsh_case(
+            [
+                ingest::PushStep::Begin { volume_id: 0, keyed: batch.deals[0].into() },
+                ingest::PushStep::Segment { segment_index: 1, bytes: CONTENT.into() },
+                ingest::PushStep::Cancel,
+            ]
+            .map(|step| ingest::PushRequest {
+                deal_id: batch.deals[0].deal.compute_id(),
+                source_id: 1,
+                step,
+            }),
+        ),
     ]
 }
 

@@ -143,6 +143,11 @@ impl Node {
         }
     }
 
+    /// Asks how many bytes the node has of an interrupted upload, on a connection that the upload can then use.
+    pub async fn fetch_upload_offset(&self, request: &wire::UploadOffsetRequest) -> Result<u64, CallError> {
+        self.send_pooled_request(&self.pools.uploads, request, READ_TIMEOUT).await
+    }
+
     async fn send_pooled_request<R: Request>(
         &self,
         pool: &Pool,
@@ -183,12 +188,15 @@ impl Node {
         &self,
         deal: &SignedDeal,
         volume_id: Option<VolumeId>,
+        resumption: Option<wire::Resumption>,
         body: reqwest::Body,
     ) -> Result<UploadResponse, CallError> {
         let request = self
             .build_request(&self.pools.uploads, Method::POST, wire::UPLOAD_PATH)
             .header(wire::DEAL_HEADER, wire::encode_deal_header(deal))
-            .header(reqwest::header::CONTENT_LENGTH, deal.deal.body_length());
+            .header(reqwest::header::CONTENT_LENGTH, deal.deal.body_length() - resumption.map_or(0, |it| it.offset));
+        let header = resumption.as_ref().map(wire::encode_resumption_header);
+        let request = header.into_iter().fold(request, |request, value| request.header(wire::RESUMPTION_HEADER, value));
         self.send_upload_request(request, volume_id, body).await
     }
 

@@ -1,10 +1,11 @@
 //! One request of a pass: the question for admission, or the deal with its bytes.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
+use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
 use zinvault_ledger::deal::{Deal, SignedDeal};
 use zinvault_ledger::ids::{FileId, VolumeId};
@@ -12,9 +13,16 @@ use zinvault_upload::{TransferError, TransferFailure, UploadError};
 
 use super::{Content, UploadRequest};
 use crate::transport::{CallError, Node};
-use crate::wire::{AdmissionRequest, ErrorCode, WireError};
+use crate::wire::{AdmissionRequest, ErrorCode, Resumption, UploadOffsetRequest, WireError};
 
 const STREAM_CHUNK_LENGTH: u64 = 256 << 10;
+/// For a file of this size, a round trip to ask for the bytes of an earlier transfer costs little.
+const MIN_INQUIRY_SIZE: u64 = 128 << 20;
+/// The waits before the attempts to reach an operator after an interruption. Then the pass tries another operator.
+const RECONNECTION_DELAYS_MS: [u64; 4] = [0, 250, 500, 1_000];
+
+/// Derives each [`Resumption::token`], so that all transfers of a deal to one operator have the same.
+static TOKEN_KEY: LazyLock<[u8; 32]> = LazyLock::new(rand::random);
 
 /// Content that is gone, changed or forbidden fails the upload. Any other error, such as too many open files, may pass.
 pub(super) fn convert_read_error(error: &std::io::Error) -> UploadError {
@@ -55,6 +63,8 @@ pub(super) struct Transfer {
     node: Option<Arc<Node>>,
     volume_id: Option<VolumeId>,
     sent_length: AtomicU64,
+    /// Of the start of a streamed file.
+    hasher: Mutex<Option<Box<blake3::Hasher>>>,
     /// A local read error, which the HTTP client would report as a connection failure.
     content_error: Mutex<Option<UploadError>>,
 }
@@ -82,11 +92,59 @@ impl Transfer {
         bytes: Option<Bytes>,
     ) -> Result<(), TransferFailure> {
         let node = self.get_node()?;
-        self.sent_length.store(bytes.as_ref().map_or(0, |bytes| bytes.len() as u64), Ordering::Relaxed);
-        let file = bytes.is_none().then(|| self.clone().stream_content(request.content.clone(), deal.deal));
-        let chunks = futures::stream::iter(request.catalog_entry.clone().into_iter().chain(bytes).map(Ok));
-        let body = reqwest::Body::wrap_stream(chunks.chain(futures::stream::iter(file).flatten()));
-        node.send_upload(deal, self.volume_id, body).await.map(drop).map_err(|error| self.convert_error(node, error))
+        let result = match bytes {
+            Some(bytes) => {
+                self.sent_length.store(bytes.len() as u64, Ordering::Relaxed);
+                self.send_body(node, deal, request, None, futures::stream::iter([Ok(bytes)])).await
+            }
+            None => self.stream_file(node, deal, request).await,
+        };
+        result.map_err(|error| self.convert_error(node, error))
+    }
+
+    async fn send_body(
+        &self,
+        node: &Node,
+        deal: &SignedDeal,
+        request: &UploadRequest,
+        resumption: Option<Resumption>,
+        file: impl Stream<Item = std::io::Result<Bytes>> + Send + 'static,
+    ) -> Result<(), CallError> {
+        let body = reqwest::Body::wrap_stream(futures::stream::iter(request.catalog_entry.clone().map(Ok)).chain(file));
+        node.send_upload(deal, self.volume_id, resumption, body).await.map(drop)
+    }
+
+    /// Continues after each interruption, for as long as the operator has more of the file than at the previous one.
+    async fn stream_file(
+        self: &Arc<Self>,
+        node: &Node,
+        deal: &SignedDeal,
+        request: &UploadRequest,
+    ) -> Result<(), CallError> {
+        let (deal_id, size) = (deal.deal.compute_id(), deal.deal.size);
+        let token =
+            blake3::Hasher::new_keyed(&TOKEN_KEY).update(&deal_id.0).update(node.url.as_bytes()).finalize().into();
+        let (offset_request, mut offset) = (UploadOffsetRequest { deal_id, token }, 0);
+        if size >= MIN_INQUIRY_SIZE {
+            offset = node.fetch_upload_offset(&offset_request).await.unwrap_or(0).min(size);
+        }
+        loop {
+            let file = self.clone().stream_content(request.content.clone(), deal.deal, offset);
+            let error = match self.send_body(node, deal, request, Some(Resumption { token, offset }), file).await {
+                Ok(()) => return Ok(()),
+                Err(error @ CallError::Refused(_)) => return Err(error),
+                Err(error @ CallError::Connect(_)) if offset == 0 => return Err(error),
+                Err(error) if self.content_error.lock().is_some() => return Err(error),
+                Err(error) => error,
+            };
+            let stored_length = find_stored_length(node, &offset_request).await;
+            match stored_length.filter(|length| (offset + 1..=size).contains(length)) {
+                Some(length) => offset = length,
+                None if offset == 0 => return Err(error),
+                // The operator has received bytes, whatever the last error says.
+                None => return Err(CallError::Interrupted(error.to_string())),
+            }
+        }
     }
 
     fn get_node(&self) -> Result<&Node, TransferFailure> {
@@ -106,31 +164,61 @@ impl Transfer {
         }
     }
 
+    /// Streams the file from `offset` on.
     fn stream_content(
         self: Arc<Self>,
         content: Content,
         deal: Deal,
-    ) -> impl futures::Stream<Item = std::io::Result<Bytes>> {
-        let size = deal.size;
-        futures::stream::try_unfold(
-            (self, content, Box::new(blake3::Hasher::new())),
-            move |(transfer, content, mut hasher)| async move {
-                let position = transfer.sent_length.load(Ordering::Relaxed);
-                let length = STREAM_CHUNK_LENGTH.min(size - position);
-                if length == 0 {
-                    return std::io::Result::Ok(None);
-                }
-                let chunk = (content.read_range(position, length as usize).await)
-                    .inspect_err(|error| *transfer.content_error.lock() = Some(convert_read_error(error)))?;
-                hasher.update(&chunk);
-                if position + length == size
-                    && let Err(error) = check_file_id(deal.file_id, hasher.finalize())
-                {
-                    return Err(std::io::Error::other(transfer.content_error.lock().insert(error).clone()));
-                }
-                transfer.sent_length.store(position + length, Ordering::Relaxed);
-                Ok(Some((chunk, (transfer, content, hasher))))
-            },
-        )
+        offset: u64,
+    ) -> impl Stream<Item = std::io::Result<Bytes>> {
+        futures::stream::try_unfold((self, content, offset), move |(transfer, content, position)| async move {
+            if position == deal.size {
+                transfer.sent_length.store(position, Ordering::Relaxed);
+                return Ok(None);
+            }
+            // An earlier transfer has sent these bytes, but the file id covers them too.
+            while transfer.get_hashed_length() < position {
+                transfer.read_chunk(&content, &deal, transfer.get_hashed_length()).await?;
+                transfer.sent_length.fetch_max(transfer.get_hashed_length().min(position), Ordering::Relaxed);
+            }
+            let chunk = transfer.read_chunk(&content, &deal, position).await?;
+            let end = position + chunk.len() as u64;
+            transfer.sent_length.fetch_max(end, Ordering::Relaxed);
+            Ok(Some((chunk, (transfer, content, end))))
+        })
     }
+
+    fn get_hashed_length(&self) -> u64 {
+        self.hasher.lock().as_ref().map_or(0, |hasher| hasher.count())
+    }
+
+    /// Reads the chunk at `position`, and hashes it if it is the next one. The last one fails if the file has changed.
+    async fn read_chunk(&self, content: &Content, deal: &Deal, position: u64) -> std::io::Result<Bytes> {
+        let chunk = (content.read_range(position, STREAM_CHUNK_LENGTH.min(deal.size - position) as usize).await)
+            .inspect_err(|error| *self.content_error.lock() = Some(convert_read_error(error)))?;
+        let mut hasher = self.hasher.lock();
+        let hasher = hasher.get_or_insert_default();
+        if hasher.count() == position {
+            hasher.update(&chunk);
+        }
+        if hasher.count() == deal.size
+            && let Err(error) = check_file_id(deal.file_id, hasher.finalize())
+        {
+            return Err(std::io::Error::other(self.content_error.lock().insert(error).clone()));
+        }
+        Ok(chunk)
+    }
+}
+
+/// Asks `node` for the offset, a few times if it cannot be reached. An earlier release refuses the request.
+async fn find_stored_length(node: &Node, request: &UploadOffsetRequest) -> Option<u64> {
+    for delay_ms in RECONNECTION_DELAYS_MS {
+        tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+        match node.fetch_upload_offset(request).await {
+            Ok(length) => return Some(length),
+            Err(CallError::Refused(_)) => break,
+            Err(_) => {}
+        }
+    }
+    None
 }

@@ -6,12 +6,12 @@
 
 mod co_holder_probes;
 mod co_holders;
+mod early_copies;
 mod relay;
 mod replication;
 mod reservations;
 mod sealer_limits;
 mod slow_disk;
-mod standby_copies;
 mod volume_selection;
 
 use std::collections::BTreeMap;
@@ -34,10 +34,11 @@ use zinvault_wire::{ErrorCode, MAX_BUFFERED_FILE_SIZE, RetryScope, WireError};
 
 pub use self::co_holder_probes::{HolderCondition, ProbeResult};
 use self::co_holders::CoHolders;
+pub use self::early_copies::SegmentRoute;
+use self::early_copies::find_sending_holder;
 pub use self::relay::Relay;
 use self::replication::Replications;
 use self::reservations::{Reservations, convert_deal_error};
-use self::standby_copies::find_sending_holder;
 pub use self::volume_selection::{CoHolder, Destination};
 use crate::context::Context;
 

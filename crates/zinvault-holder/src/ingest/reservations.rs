@@ -22,8 +22,8 @@ pub(super) struct Reservations {
     capacity: Option<Capacity>,
     sealer_limits: SealerLimits,
     pub table: ReservationTable,
-    /// The files that this operator has taken as a standby.
-    standby_table: ReservationTable,
+    /// The files that this operator has taken without an offer.
+    early_table: ReservationTable,
 }
 
 impl Reservations {
@@ -33,7 +33,7 @@ impl Reservations {
             self.capacity = None;
             let is_settled = |deal: &Deal| state.check_deal(deal).is_err();
             let delayed_ids = self.table.release_settled_deals(state.tick(), state.height(), is_settled);
-            self.standby_table.release_settled_deals(state.tick(), state.height(), is_settled);
+            self.early_table.release_settled_deals(state.tick(), state.height(), is_settled);
             self.sealer_limits.handle_tip(context, &delayed_ids);
         }
     }
@@ -56,15 +56,17 @@ impl Reservations {
         self.table.reserve_deal(deal, price, balance, &capacity).map_err(convert_admission_error)
     }
 
-    /// Reserves the deal until it is recorded or stale.
-    pub fn reserve_standby_copy(&mut self, context: &Context, keyed: &KeyedDeal) -> Result<(), WireError> {
+    pub fn reserve_early_copy(&mut self, context: &Context, keyed: &KeyedDeal) -> Result<DealId, WireError> {
         check_signing_key(context.tip(), keyed)?;
         let (price, balance, capacity) = self.find_limits(context, &keyed.deal, false)?;
-        let table = &mut self.standby_table;
-        let deal_id = table.reserve_deal(&keyed.deal, price, balance, &capacity).map_err(convert_admission_error)?;
-        table.mark_acknowledged(&deal_id, context.tip().tick(), context.tip().height());
-        table.finish_transfer(&deal_id);
-        Ok(())
+        self.early_table.reserve_deal(&keyed.deal, price, balance, &capacity).map_err(convert_admission_error)
+    }
+
+    pub fn finish_early_copy(&mut self, context: &Context, deal_id: &DealId, is_staged: bool) {
+        if is_staged {
+            self.early_table.mark_acknowledged(deal_id, context.tip().tick(), context.tip().height());
+        }
+        self.early_table.finish_transfer(deal_id);
     }
 
     /// Checks `deal` against the tip, and returns its price, its account's balance and the operator's capacity.

@@ -5,7 +5,6 @@ use std::time::Duration;
 use axum::body::{Body, BodyDataStream};
 use bytes::{Bytes, BytesMut};
 use futures::StreamExt;
-use futures::stream::BoxStream;
 use zinvault_ledger::catalog_log::MAX_ENTRY_BYTES;
 use zinvault_seal::content::SEGMENT_LENGTH;
 use zinvault_store::staging::ContentMismatch;
@@ -32,11 +31,7 @@ impl BodyReader {
         Self { stream: body.into_data_stream(), file_size, received_length: 0, unread_bytes: Bytes::new() }
     }
 
-    pub fn stream_segments(&mut self) -> BoxStream<'_, Result<Bytes, WireError>> {
-        futures::stream::unfold(self, |reader| async { Some((reader.read_segment().await, reader)) }).boxed()
-    }
-
-    async fn read_segment(&mut self) -> Result<Bytes, WireError> {
+    pub async fn read_segment(&mut self) -> Result<Bytes, WireError> {
         self.read_bytes(SEGMENT_LENGTH as u64).await
     }
 

@@ -67,11 +67,9 @@ async fn acknowledge_deals(
     let is_streamed = is_streamed_request(&deals, request.contents.len())?;
     let network_id = ingest.context.network_id;
     if let Some(accepted) = ingest.holder.call_ingest(|mut holder| holder.reserve_standby_copies(&peer, &offer)) {
-        if !is_streamed {
-            let (_, files) = run_blocking(move || verify_deals(&network_id, &request, false, &accepted)).await?;
-            ingest.sealer.preseal_small_files(SealerRole::Standby, &files);
-            ingest.stage_small_files(files).await?;
-        }
+        let (_, files) = run_blocking(move || verify_deals(&network_id, &request, is_streamed, &accepted)).await?;
+        ingest.sealer.preseal_small_files(SealerRole::Standby, &files);
+        ingest.stage_small_files(files).await?;
         return Err(WireError::new(ErrorCode::Busy, "the node is a standby of the volume, and acknowledges no deal"));
     }
     let deal_ids = ingest.holder.call_ingest(|mut holder| holder.reserve_offer(&peer, &offer))?;
@@ -80,21 +78,22 @@ async fn acknowledge_deals(
     let accepted = Vec::from_iter(deal_ids.iter().map(Option::is_some));
     let (verified_deals, small_files) =
         run_blocking(move || verify_deals(&network_id, &request, is_streamed, &accepted)).await?;
-    if !is_streamed {
+    if !small_files.is_empty() {
         forward_to_standbys(ingest, peer, DealOffer { deals: verified_deals, ..*offer }, &small_files);
     }
     ingest.sealer.preseal_small_files(SealerRole::Holder, &small_files);
     ingest.stage_small_files(small_files).await?;
     if is_streamed {
         drop(byte_permit);
-        fetch_large_file(ingest, peer, deals[0]).await?;
+        let route = ingest.holder.call_ingest(|holder| holder.plan_segment_route(Some(&peer), offer.volume_id));
+        fetch_large_file(ingest, peer, offer.deals[0], route).await?;
     }
     Ok(ingest.holder.call_ingest(|mut holder| holder.acknowledge_offer(&offer, &deal_ids)))
 }
 
 /// Sends the verified `offer` of the entry holder `sender` on to the standbys that this co-holder supplies.
 ///
-/// Nothing waits for the result, since a standby fetches what it lacks. One of link revision 1 would only refuse it.
+/// Nothing waits for the result, since a standby fetches what it lacks.
 fn forward_to_standbys(ingest: &Ingest, sender: PublicKey, offer: DealOffer, files: &[VerifiedSmallFile]) {
     let network = &ingest.context.network;
     let standbys = ingest.holder.call_ingest(|holder| holder.list_supplied_standbys(&sender, offer.volume_id));
@@ -102,8 +101,7 @@ fn forward_to_standbys(ingest: &Ingest, sender: PublicKey, offer: DealOffer, fil
     let request = AcknowledgeRequest { offer: Arc::new(offer), contents };
     for peer in standbys.into_iter().map(|standby| standby.keys.transport_key) {
         let byte_count = request.contents.iter().map(Bytes::len).sum::<usize>() as u32;
-        if network.is_connected(&peer)
-            && network.get_link_revision(&peer) > Some(1)
+        if ingest.takes_early_copies(&peer)
             && let Ok(permit) = ingest.forwarding_permits.clone().try_acquire_many_owned(byte_count)
         {
             let (network, body, timeout) = (network.clone(), codec::encode(&request), ingest.get_request_timeout());

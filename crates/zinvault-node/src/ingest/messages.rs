@@ -7,7 +7,7 @@ use bytes::Bytes;
 use zinvault_holder::ingest::{DealOffer, MAX_OFFERED_DEALS, MAX_SMALL_FILE_SIZE};
 use zinvault_ledger::deal::{Deal, SignedDeal};
 use zinvault_ledger::ids::{DealId, VolumeId};
-use zinvault_ledger::records::Acknowledgement;
+use zinvault_ledger::records::{Acknowledgement, KeyedDeal};
 use zinvault_wire::{ErrorCode, MAX_BUFFERED_FILE_SIZE, WireError};
 
 /// The limit on every message without file bytes.
@@ -67,3 +67,30 @@ pub(super) struct RangeRequest {
     pub deal_id: DealId,
     pub segment_index: u64,
 }
+
+/// One step of sending a large file ahead of its offer or its block.
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub(super) struct PushRequest {
+    pub deal_id: DealId,
+    /// Differs for each file that the sender has started to receive, since an abandoned one may have had wrong bytes.
+    pub source_id: u64,
+    pub step: PushStep,
+}
+
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub(super) enum PushStep {
+    /// Starts or resumes the push.
+    Begin {
+        volume_id: VolumeId,
+        keyed: Box<KeyedDeal>,
+    },
+    /// The sender has verified the whole file before it sends the last one.
+    Segment {
+        segment_index: u64,
+        bytes: Bytes,
+    },
+    Cancel,
+}
+
+/// The number of the file's first segments that the receiver has, or `None` if it takes no more.
+pub(super) type PushResponse = Option<u64>;

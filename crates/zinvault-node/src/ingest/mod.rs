@@ -2,6 +2,7 @@
 //!
 //! The decisions are in [`zinvault_holder::ingest`]. This module receives the bytes from the client ([`route`]),
 //! takes them to the entry holder ([`relay`]), and from there ([`replication`]) to its co-holders ([`co_holder`]).
+//! The segments of a large file travel ahead of its offer ([`transfers`]).
 
 mod body_reader;
 mod co_holder;
@@ -9,11 +10,16 @@ mod early_upload;
 mod errors;
 mod messages;
 mod probe;
+mod push_receiver;
+mod push_sender;
 mod range_transfer;
 mod relay;
 mod replication;
 mod reservation;
 mod route;
+mod segment_window;
+mod streamed_body;
+mod transfers;
 mod upload;
 
 use std::sync::Arc;
@@ -31,8 +37,10 @@ use zinvault_ledger::deal::Deal;
 use zinvault_ledger::ids::VolumeId;
 use zinvault_wire::{ErrorCode, UPLOAD_PATH, WireError};
 
+use self::push_sender::Pushes;
 use self::range_transfer::RangeActivity;
 use self::replication::PendingUploads;
+use self::transfers::Transfers;
 use crate::NodeContext;
 use crate::holder_handle::HolderHandle;
 use crate::metrics::{Counter, Histogram};
@@ -46,6 +54,8 @@ const REQUEST_OVERHEAD_BYTES: u64 = 8 << 10;
 const MAX_STREAMED_FILES: u64 = 48;
 /// The file bytes on their way to standbys. It covers the rate limit of a volume on the slowest link.
 const MAX_FORWARDED_BYTES: usize = 64 << 20;
+/// The segments of all large files that are in flight between this node and its peers, beyond two for each file.
+const MAX_SEGMENTS_IN_FLIGHT: usize = 192;
 
 /// What the tasks of the upload path share.
 pub(crate) struct Ingest {
@@ -56,6 +66,9 @@ pub(crate) struct Ingest {
     buffer_quota: Arc<Quota>,
     stream_quota: Arc<Quota>,
     forwarding_permits: Arc<Semaphore>,
+    segment_permits: Semaphore,
+    transfers: Mutex<Transfers>,
+    pushes: Mutex<Pushes>,
     pending_uploads: Mutex<PendingUploads>,
     accepted_count: Counter,
     refused_count: Counter,
@@ -72,6 +85,11 @@ impl Ingest {
     fn admit_upload(&self, deal: &Deal, requested_id: Option<VolumeId>) -> Result<Destination, WireError> {
         let is_connected = |peer: &_| self.context.network.is_connected(peer);
         self.holder.call_ingest(|mut holder| holder.admit_upload(deal, requested_id, is_connected))
+    }
+
+    /// Returns whether `peer` is connected and takes files without an offer, which link revision 1 does not.
+    fn takes_early_copies(&self, peer: &PublicKey) -> bool {
+        self.context.network.is_connected(peer) && self.context.network.get_link_revision(peer) > Some(1)
     }
 
     /// Counts `error` against `peer` if no honest operator's request causes it.
@@ -103,6 +121,9 @@ pub(crate) fn start(
         buffer_quota: Quota::new("upload buffer bytes", MAX_BUFFERED_BYTES),
         stream_quota: Quota::new("transfers of large files", MAX_STREAMED_FILES),
         forwarding_permits: Arc::new(Semaphore::new(MAX_FORWARDED_BYTES)),
+        segment_permits: Semaphore::new(MAX_SEGMENTS_IN_FLIGHT),
+        transfers: Mutex::default(),
+        pushes: Mutex::default(),
         pending_uploads: Mutex::default(),
         accepted_count: metrics.register_counter("uploads_accepted", "Uploads that three holders acknowledged"),
         refused_count: metrics.register_counter("uploads_refused", "Uploads that were answered with an error"),
@@ -113,8 +134,13 @@ pub(crate) fn start(
     });
     context.spawn_service("upload acknowledgements", co_holder::serve_requests(ingest.clone()));
     context.spawn_service("upload ranges", range_transfer::serve_requests(ingest.clone()));
+    context.spawn_service("pushed uploads", push_receiver::serve_requests(ingest.clone()));
+    context.spawn_service("interrupted uploads", transfers::abandon_idle_transfers(ingest.clone()));
     context.spawn_service("relayed uploads", relay::serve_requests(ingest.clone()));
-    let router = Router::new().route(UPLOAD_PATH, post(route::handle_upload)).route_request(route::handle_admission);
+    let router = Router::new()
+        .route(UPLOAD_PATH, post(route::handle_upload))
+        .route_request(route::handle_admission)
+        .route_request(streamed_body::handle_offset_request);
     let router = router.route(zinvault_wire::EARLY_UPLOAD_PATH, post(early_upload::handle_early_upload));
     (ingest.clone(), router.with_state(ingest))
 }

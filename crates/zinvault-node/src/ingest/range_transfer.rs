@@ -1,29 +1,29 @@
-//! Streams a large file into staging, from a client or from another operator, in bounded memory.
+//! The receiver of an offer or of a relayed upload fetches the segments of a large file that no push has brought.
 
 use std::collections::HashMap;
-use std::pin::pin;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{Stream, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
+use zinvault_holder::ingest::SegmentRoute;
 use zinvault_ledger::codec;
 use zinvault_ledger::crypto::PublicKey;
 use zinvault_ledger::deal::Deal;
 use zinvault_ledger::ids::DealId;
+use zinvault_ledger::records::KeyedDeal;
 use zinvault_net::{InboundRequest, Protocol, RequestError};
 use zinvault_seal::content::count_segments;
 use zinvault_wire::{ErrorCode, WireError};
 
 use super::Ingest;
-use super::errors::{convert_content_mismatch, convert_store_error};
+use super::errors::convert_store_error;
 use super::messages::{MAX_CONTROL_LENGTH, RangeRequest};
+use super::segment_window::WindowError;
+use super::transfers::{Sender, Transfer};
 use crate::run_blocking;
 
-/// The segments that a co-holder requests ahead. At a round trip of 0.4 s it allows 60 MB/s for each file.
-const FETCH_WINDOW_SEGMENTS: usize = 24;
 const MAX_CONCURRENT_READS: usize = 8;
 /// A co-holder that fetches a file more slowly than this counts as failed.
 const MIN_TRANSFER_BYTES_PER_SECOND: u64 = 256 << 10;
@@ -52,7 +52,8 @@ impl RangeActivity {
     }
 }
 
-/// Sends the request `body` about the staged file of `deal`, and waits while `peer` keeps fetching that file.
+/// Sends the request `body` about the staged file of `deal`, once any push of it to `peer` has ended, and waits
+/// while `peer` keeps fetching that file.
 ///
 /// `extra_timeout` is the further time that `peer` may need after the last segment.
 pub(super) async fn send_streamed_request(
@@ -63,20 +64,20 @@ pub(super) async fn send_streamed_request(
     body: Bytes,
     extra_timeout: Duration,
 ) -> Result<Bytes, RequestError> {
+    let transfer_timeout = Duration::from_secs(deal.size / MIN_TRANSFER_BYTES_PER_SECOND);
+    let push = ingest.pushes.lock().wait_for_push(peer, deal.compute_id());
+    if tokio::time::timeout(ingest.get_stall_timeout() + transfer_timeout, push).await != Ok(false) {
+        return Err(RequestError::Timeout);
+    }
     let request_signal = ingest.range_activity.offer_file(peer, deal.compute_id());
-    let stall_timeout = get_stall_timeout(ingest) + extra_timeout;
+    let stall_timeout = ingest.get_stall_timeout() + extra_timeout;
     let wait_for_stall =
         async { while tokio::time::timeout(stall_timeout, request_signal.notified()).await.is_ok() {} };
-    let total_timeout = stall_timeout + Duration::from_secs(deal.size / MIN_TRANSFER_BYTES_PER_SECOND);
+    let total_timeout = stall_timeout + transfer_timeout;
     tokio::select! {
         response = ingest.context.network.request(peer, protocol, body, total_timeout) => response,
         () = wait_for_stall => Err(RequestError::Timeout),
     }
-}
-
-/// Allows for the transmission of a whole window of segments.
-fn get_stall_timeout(ingest: &Ingest) -> Duration {
-    ingest.get_request_timeout() + Duration::from_secs(8)
 }
 
 /// Serves the segments of offered files.
@@ -104,43 +105,50 @@ pub(super) async fn serve_requests(ingest: Arc<Ingest>) -> anyhow::Result<()> {
     }
 }
 
-/// Durably stages the file of `deal` from the entry holder `peer`, unless it is staged already.
-pub(super) async fn fetch_large_file(ingest: &Ingest, peer: PublicKey, deal: Deal) -> Result<(), WireError> {
-    let context = ingest.context.clone();
-    if run_blocking(move || context.staging.extend_large_file(&deal)).await.map_err(convert_store_error)? {
+/// Durably stages the file of `keyed` from `peer`, unless it is staged already. It continues an earlier transfer.
+pub(super) async fn fetch_large_file(
+    ingest: &Arc<Ingest>,
+    peer: PublicKey,
+    keyed: KeyedDeal,
+    route: Option<SegmentRoute>,
+) -> Result<(), WireError> {
+    let (deal, sender) = (keyed.deal, Sender::Peer(peer));
+    if ingest.extend_staged_file(deal).await? {
         return Ok(());
     }
-    let (deal_id, timeout) = (deal.compute_id(), get_stall_timeout(ingest));
-    let fetch_segment = |segment_index| async move {
-        let body = codec::encode(&RangeRequest { deal_id, segment_index });
-        ingest.context.network.request(peer, Protocol::IngestRange, body, timeout).await.map_err(|error| {
-            WireError::new(ErrorCode::Unavailable, format!("cannot fetch segment {segment_index}: {error}"))
-        })
-    };
-    let segments = futures::stream::iter(0..count_segments(deal.size)).map(fetch_segment);
-    stage_large_file(ingest, deal, segments.buffered(FETCH_WINDOW_SEGMENTS)).await
+    let _reservation = ingest.stream_quota.try_reserve(deal.account_id, 1)?;
+    if let Some(transfer) = ingest.find_transfer(sender, deal.compute_id()) {
+        match fetch_missing_segments(ingest, peer, &transfer).await {
+            // It may have started with another expiry, or with bytes that the peer had not verified.
+            Ok(()) if ingest.extend_staged_file(deal).await? => return Ok(()),
+            Err(error) if transfer.file.count_readable_segments().is_some() => return Err(error),
+            _ => {}
+        }
+    }
+    fetch_missing_segments(ingest, peer, &*ingest.start_transfer(sender, None, keyed, route).await?).await
 }
 
-/// Writes the file's `segments`, checks them against `deal`, and makes them durable.
-pub(super) async fn stage_large_file(
-    ingest: &Ingest,
-    deal: Deal,
-    segments: impl Stream<Item = Result<Bytes, WireError>>,
-) -> Result<(), WireError> {
-    let _reservation = ingest.stream_quota.try_reserve(deal.account_id, 1)?;
-    let context = ingest.context.clone();
-    let mut writer =
-        run_blocking(move || context.staging.create_large_file(deal)).await.map_err(convert_store_error)?;
-    let mut segments = pin!(segments.take(count_segments(deal.size) as usize));
-    let mut next_segment = segments.try_next().await?;
-    while let Some(segment) = next_segment {
-        let write_segment = run_blocking(move || writer.append(&segment).map(|()| writer).map_err(convert_store_error));
-        (writer, next_segment) = tokio::try_join!(write_segment, segments.try_next())?;
-    }
-    let context = ingest.context.clone();
-    run_blocking(move || {
-        let file = writer.verify().map_err(convert_content_mismatch)?;
-        context.staging.add_large_file(file).map_err(convert_store_error)
+async fn fetch_missing_segments(ingest: &Ingest, peer: PublicKey, transfer: &Transfer) -> Result<(), WireError> {
+    let (file, deal_id) = (&transfer.file, transfer.file.deal.compute_id());
+    let fetch_segment = |segment_index| async move {
+        let body = codec::encode(&RangeRequest { deal_id, segment_index });
+        let response = ingest.context.network.request(peer, Protocol::IngestRange, body, Duration::MAX).await;
+        let bytes = response.map_err(|error| {
+            WireError::new(ErrorCode::Unavailable, format!("cannot fetch segment {segment_index}: {error}"))
+        })?;
+        ingest.write_segment(transfer, segment_index, bytes).await
+    };
+    let indices = file.count_readable_segments().unwrap_or(0)..count_segments(file.deal.size);
+    ingest.transfer_segments(peer, None, indices, fetch_segment).await.map_err(|error| match error {
+        WindowError::Request(error) => error,
+        _ => WireError::new(ErrorCode::Unavailable, "no segment has arrived within the timeout"),
     })
-    .await
+}
+
+impl Ingest {
+    /// If the large file of `deal` is staged, keeps it until the deal's expiry and returns `true`.
+    pub(super) async fn extend_staged_file(&self, deal: Deal) -> Result<bool, WireError> {
+        let context = self.context.clone();
+        run_blocking(move || context.staging.extend_large_file(&deal)).await.map_err(convert_store_error)
+    }
 }

@@ -73,7 +73,8 @@ pub(super) async fn serve_requests(ingest: Arc<Ingest>) -> anyhow::Result<()> {
                 let (mut upload, RelayRequest { volume_id, contents, .. }) = admission?;
                 upload.add_inline_files(&ingest, contents).await?;
                 if upload.is_streamed {
-                    fetch_large_file(&ingest, peer, upload.deal.deal).await?;
+                    let route = ingest.holder.call_ingest(|holder| holder.plan_segment_route(None, volume_id));
+                    fetch_large_file(&ingest, peer, upload.deal, route).await?;
                 }
                 ingest.replicate_upload(Arc::new(upload), volume_id).await
             };

@@ -10,13 +10,16 @@ use zinvault_holder::ingest::{Destination, get_max_inline_size};
 use zinvault_http::Encoded;
 use zinvault_ledger::deal::SignedDeal;
 use zinvault_ledger::ids::VolumeId;
-use zinvault_wire::{AdmissionRequest, UploadResponse, WireError, decode_deal_header, decode_volume_header};
+use zinvault_wire::{
+    AdmissionRequest, ErrorCode, MAX_BUFFERED_FILE_SIZE, Resumption, UploadResponse, WireError, decode_deal_header,
+    decode_resumption_header, decode_volume_header,
+};
 
 use super::Ingest;
 use super::body_reader::BodyReader;
-use super::range_transfer::stage_large_file;
 use super::relay::relay_upload;
 use super::replication::UploadResult;
+use super::streamed_body::stage_streamed_body;
 use super::upload::Upload;
 
 pub(super) async fn handle_admission(ingest: Arc<Ingest>, request: AdmissionRequest) -> Result<(), WireError> {
@@ -35,8 +38,14 @@ pub(super) async fn handle_upload(
 ) -> Result<Encoded<UploadResponse>, WireError> {
     let start_time = Instant::now();
     let (signed_deal, requested_id) = (decode_deal_header(&headers)?, decode_volume_header(&headers)?);
-    let mut reader = BodyReader::new(body, signed_deal.deal.body_length());
-    match accept_upload(&ingest, signed_deal, requested_id, &mut reader).await {
+    let resumption = decode_resumption_header(&headers)?;
+    let (offset, size) = (resumption.map_or(0, |it| it.offset), signed_deal.deal.size);
+    if offset > size || (offset > 0 && size <= MAX_BUFFERED_FILE_SIZE) {
+        let message = format!("the offset is {offset}, expected at most the size {size} of a streamed file");
+        return Err(WireError::new(ErrorCode::BadRequest, message));
+    }
+    let mut reader = BodyReader::new(body, signed_deal.deal.body_length() - offset);
+    match accept_upload(&ingest, signed_deal, requested_id, resumption, &mut reader).await {
         Ok(volume_id) => {
             ingest.accepted_count.inc();
             ingest.acknowledgement_seconds.observe(start_time.elapsed().as_secs_f64());
@@ -57,9 +66,10 @@ fn reserve_upload(ingest: &Ingest, signed_deal: SignedDeal) -> Result<Upload, Wi
 }
 
 async fn accept_upload(
-    ingest: &Ingest,
+    ingest: &Arc<Ingest>,
     signed_deal: SignedDeal,
     requested_id: Option<VolumeId>,
+    resumption: Option<Resumption>,
     reader: &mut BodyReader,
 ) -> UploadResult {
     let (deal, mut upload) = (signed_deal.deal, reserve_upload(ingest, signed_deal)?);
@@ -69,7 +79,11 @@ async fn accept_upload(
         contents.push(reader.read_bytes(deal.entry_size()).await?);
     }
     if upload.is_streamed {
-        stage_large_file(ingest, deal, reader.stream_segments()).await?;
+        let route = match destination {
+            Destination::Volume(id) => ingest.holder.call_ingest(|holder| holder.plan_segment_route(None, id)),
+            Destination::Relay => None,
+        };
+        stage_streamed_body(ingest, upload.deal, resumption, route, reader).await?;
     } else {
         contents.insert(0, reader.read_bytes(deal.size).await?);
     }

@@ -6,6 +6,7 @@
 mod actions;
 mod deal_entries;
 mod disk_monitor;
+mod large_presealing;
 mod maintenance;
 mod part;
 mod plaintext;
@@ -38,6 +39,7 @@ use zinvault_ledger::state::State;
 use zinvault_ledger::volume::Volume;
 use zinvault_seal::SealKey;
 
+use self::large_presealing::PresealedFiles;
 use self::pool::SealingPool;
 use self::presealing::PresealedPieces;
 pub(crate) use self::sealing_job::Progress;
@@ -53,6 +55,7 @@ pub(crate) struct Sealer {
     holder: Arc<HolderHandle>,
     pool: SealingPool,
     presealed_pieces: Mutex<PresealedPieces>,
+    presealed_files: Mutex<PresealedFiles>,
     /// One token for each running job.
     cancellations: Mutex<BTreeMap<VolumeId, CancellationToken>>,
     encoding_cancellation: Mutex<CancellationToken>,
@@ -76,6 +79,7 @@ impl Sealer {
             pool: SealingPool::start(context.config.threads.sealing.get())?,
             holder,
             presealed_pieces: Mutex::default(),
+            presealed_files: Mutex::default(),
             cancellations: Mutex::default(),
             encoding_cancellation: Mutex::default(),
             active_heights: Mutex::default(),
@@ -132,7 +136,7 @@ pub(crate) fn start(
     holder: &Arc<HolderHandle>,
 ) -> anyhow::Result<Arc<Sealer>> {
     let sealer = Sealer::new(context, operator_id, holder.clone())?;
-    context.spawn_service("presealing", presealing::remove_stale_pieces(sealer.clone()));
+    context.spawn_service("presealing", presealing::remove_stale_work(sealer.clone()));
     context.spawn_service("storage maintenance", maintenance::run_maintenance(sealer.clone()));
     context.spawn_service("disk monitor", disk_monitor::monitor_disk(sealer.clone()));
     context.spawn_service("sync monitor", disk_monitor::forward_sync_durations(sealer.clone()));

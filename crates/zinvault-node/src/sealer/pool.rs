@@ -17,26 +17,28 @@ type Work = Box<dyn FnOnce() + Send>;
 #[derive(Debug, Clone, Copy)]
 pub(super) enum IdleClass {
     SmallFiles,
+    LargeFiles,
 }
 
 /// Each job limits its own outstanding work, which bounds the queues.
 #[derive(Default)]
 struct Queues {
     by_class: [VecDeque<Work>; 4],
-    by_idle_class: [VecDeque<Work>; 1],
+    by_idle_class: [VecDeque<Work>; 2],
     cycle_index: usize,
     is_closed: bool,
 }
 
 impl Queues {
-    fn pop_work(&mut self) -> Option<Work> {
+    /// Takes the next work of a [`WorkClass`], or else of the first `idle_class_count` idle classes.
+    fn pop_work(&mut self, idle_class_count: usize) -> Option<Work> {
         let work = (0..WorkClass::SERVICE_CYCLE.len()).find_map(|_| {
             self.cycle_index = (self.cycle_index + 1) % WorkClass::SERVICE_CYCLE.len();
             let has_work = |class: &WorkClass| !self.by_class[*class as usize].is_empty();
             let class = WorkClass::SERVICE_CYCLE[self.cycle_index].find_served_class(has_work)?;
             self.by_class[class as usize].pop_front()
         });
-        work.or_else(|| self.by_idle_class.iter_mut().find_map(VecDeque::pop_front))
+        work.or_else(|| self.by_idle_class.iter_mut().take(idle_class_count).find_map(VecDeque::pop_front))
     }
 }
 
@@ -66,34 +68,61 @@ impl SealingPool {
         self.thread_count
     }
 
-    /// Queues `work` for a thread that has nothing else to do. Its panic only loses its result.
-    pub fn queue_idle_work(&self, class: IdleClass, work: impl FnOnce() + Send + 'static) {
-        let work = Box::new(move || drop(catch_unwind(AssertUnwindSafe(work))));
-        self.shared.queues.lock().by_idle_class[class as usize].push_back(work);
-        self.shared.work_added.notify_one();
-    }
-
     /// Queues `work` at once. It is skipped if the future is dropped first, and its panic resumes in the caller.
     pub fn submit_work<T: Send + 'static, F: FnOnce() -> T + Send + 'static>(
         &self,
         class: WorkClass,
         work: F,
     ) -> impl Future<Output = T> + use<T, F> {
-        let (sender, receiver) = oneshot::channel();
-        self.shared.queues.lock().by_class[class as usize].push_back(Box::new(move || {
-            if !sender.is_closed() {
-                let _ = sender.send(catch_unwind(AssertUnwindSafe(work)));
-            }
-        }));
+        let (work, result) = wrap_work(work);
+        self.shared.queues.lock().by_class[class as usize].push_back(work);
         self.shared.work_added.notify_one();
-        async move {
-            match receiver.await {
-                Ok(result) => result.unwrap_or_else(|panic| resume_unwind(panic)),
-                // The node is shutting down and is about to drop the caller.
-                Err(_) => std::future::pending().await,
-            }
-        }
+        result
     }
+
+    /// Like [`Self::submit_work`], for a thread that has nothing else to do.
+    pub fn submit_idle_work<T: Send + 'static, F: FnOnce() -> T + Send + 'static>(
+        &self,
+        class: IdleClass,
+        work: F,
+    ) -> impl Future<Output = T> + use<T, F> {
+        let (work, result) = wrap_work(work);
+        self.queue_idle_work(class, work);
+        result
+    }
+
+    /// Like [`Self::submit_idle_work`], for `work` that nobody waits for.
+    pub fn queue_idle_work(&self, class: IdleClass, work: impl FnOnce() + Send + 'static) {
+        let work = Box::new(move || drop(catch_unwind(AssertUnwindSafe(work))));
+        self.shared.queues.lock().by_idle_class[class as usize].push_back(work);
+        self.shared.work_added.notify_one();
+    }
+
+    /// Runs all queued work that precedes `class` on the calling thread. Long work of `class` calls it between steps.
+    pub fn run_urgent_work(&self, class: IdleClass) {
+        let pop_work = || self.shared.queues.lock().pop_work(class as usize);
+        std::iter::from_fn(pop_work).for_each(|work| work());
+    }
+}
+
+/// Returns the work that calls `function`, and the future of its result.
+fn wrap_work<T: Send + 'static, F: FnOnce() -> T + Send + 'static>(
+    function: F,
+) -> (Work, impl Future<Output = T> + use<T, F>) {
+    let (sender, receiver) = oneshot::channel();
+    let work = Box::new(move || {
+        if !sender.is_closed() {
+            let _ = sender.send(catch_unwind(AssertUnwindSafe(function)));
+        }
+    });
+    let result = async move {
+        match receiver.await {
+            Ok(result) => result.unwrap_or_else(|panic| resume_unwind(panic)),
+            // The node is shutting down and is about to drop the caller.
+            Err(_) => std::future::pending().await,
+        }
+    };
+    (work, result)
 }
 
 impl Drop for SealingPool {
@@ -112,7 +141,7 @@ fn run_worker(shared: &SharedQueues) {
     }
     let mut queues = shared.queues.lock();
     while !queues.is_closed {
-        match queues.pop_work() {
+        match queues.pop_work(usize::MAX) {
             Some(work) => parking_lot::MutexGuard::unlocked(&mut queues, work),
             None => shared.work_added.wait(&mut queues),
         }

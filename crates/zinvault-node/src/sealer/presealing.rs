@@ -143,11 +143,13 @@ impl Sealer {
 }
 
 /// Drops the presealed work of deals that no block records.
-pub(super) async fn remove_stale_pieces(sealer: Arc<Sealer>) -> anyhow::Result<()> {
+pub(super) async fn remove_stale_work(sealer: Arc<Sealer>) -> anyhow::Result<()> {
     loop {
         let start_time = Instant::now();
         tokio::time::sleep(sealer.context.time_unit() * LIFETIME_UNITS).await;
         sealer.presealed_pieces.lock().remove_older_pieces(start_time);
+        let sealer = sealer.clone();
+        crate::run_blocking(move || sealer.remove_stale_presealed_files()).await;
     }
 }
 

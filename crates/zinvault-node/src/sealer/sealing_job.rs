@@ -122,6 +122,10 @@ impl SealingJob {
         let (entries, ()) =
             tokio::join!(load_entries(&context, &self.view, volume, &self.task.target, &bases, source), copy_proofs);
         let (entries, task, challenge) = (entries?, self.task.clone(), self.view.challenge);
+        if task.kind == TaskKind::Standby {
+            let round_trip = source.find_round_trip_range().unwrap_or_default().1;
+            self.sealer.wait_for_incoming_files(&entries.missing_entries, round_trip).await;
+        }
         Ok(run_blocking(move || plan_segments(&context, &task, challenge, &versions, &entries, allows_reuse)).await)
     }
 

@@ -138,12 +138,20 @@ fn list_pieces(segment: &PlannedSegment) -> impl Iterator<Item = Range<u64>> + u
 
 /// Takes what is presealed of each piece of `segment`. A piece with a ticket has to be sealed under the challenge.
 fn take_presealed(sealer: &Sealer, segment: &PlannedSegment) -> Vec<Option<SealedChunks>> {
-    let (deal_id, mut presealed) = (segment.entry.compute_deal_id(), sealer.presealed_pieces.lock());
+    let (deal_id, first_index) = (segment.entry.compute_deal_id(), segment.get_chunk_indices().start);
+    let whole_segment = sealer.take_presealed_segment(&segment.entry, segment.segment_index);
     let take_piece = |indices: Range<u64>| {
-        let sealed =
-            presealed.take_piece(&(deal_id, indices.start)).filter(|_| indices.start >= segment.ticket_count)?;
-        sealer.presealed_bytes.inc_by((sealed.chunks.len() * CHUNK_LENGTH) as u64);
-        Some(sealed)
+        let offsets = (indices.start - first_index) as usize..(indices.end - first_index) as usize;
+        let sealed = match &whole_segment {
+            Some(it) => {
+                SealedChunks { chunks: it.chunks[offsets.clone()].to_vec(), leaves: it.leaves[offsets].to_vec() }
+            }
+            None => sealer.presealed_pieces.lock().take_piece(&(deal_id, indices.start))?,
+        };
+        (indices.start >= segment.ticket_count).then(|| {
+            sealer.presealed_bytes.inc_by((sealed.chunks.len() * CHUNK_LENGTH) as u64);
+            sealed
+        })
     };
     list_pieces(segment).map(take_piece).collect()
 }

@@ -12,6 +12,7 @@ mod short_copies;
 mod source;
 #[cfg(test)]
 pub(crate) mod tests;
+mod window;
 
 pub use messages::Refusal;
 pub(crate) use parity::{Encoder, serve_stripes};
@@ -24,3 +25,4 @@ pub(crate) use server::serve_volumes_unchecked;
 pub(crate) use server::{serve_chunks, serve_protocol};
 pub(crate) use source::verify_saved_proofs;
 pub use source::{TransferError, VolumeSource};
+pub(crate) use window::RequestWindow;

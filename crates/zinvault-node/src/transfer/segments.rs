@@ -12,15 +12,11 @@ use zinvault_seal::content::{OutboardHasher, Subtree, count_segments};
 use super::messages::{FileRef, MAX_CONTENT_LENGTH, MAX_ITEM_COUNT, Query};
 use super::request::PeerError;
 use super::source::{REQUEST_SPACING, TransferError, VolumeSource};
+use super::window::{MIN_WINDOW, RequestWindow};
 use crate::run_blocking;
 
-const MIN_WINDOW: usize = 4;
-/// Bounds the memory of one stream to about this many MiB.
-const MAX_WINDOW: usize = 48;
-/// The first window of a standby, which holds the uploads of a few blocks.
+/// The least first window of a standby, which holds the uploads of a few blocks. It also feeds eight sealing threads.
 const STANDBY_WINDOW: usize = 16;
-/// The window shrinks when a response takes this much longer than the link requires, long before any timeout.
-const MAX_QUEUE_DELAY: Duration = Duration::from_millis(500);
 
 /// Consecutive segments of one file.
 #[derive(Debug, Clone)]
@@ -61,10 +57,7 @@ pub struct SegmentStream {
     unrequested: VecDeque<SegmentRange>,
     in_flight: VecDeque<RunningBatch>,
     ready: std::vec::IntoIter<FetchedSegment>,
-    /// The most requests in flight. It settles at the product of the sources' bandwidth and delay.
-    window: usize,
-    /// The shortest response time so far, which excludes the queueing that the window itself causes.
-    min_duration: Duration,
+    window: RequestWindow,
 }
 
 impl VolumeSource {
@@ -75,8 +68,7 @@ impl VolumeSource {
             unrequested: ranges.into_iter().filter(|range| !range.segments.is_empty()).collect(),
             in_flight: VecDeque::new(),
             ready: Default::default(),
-            window: MIN_WINDOW,
-            min_duration: Duration::MAX,
+            window: RequestWindow::new(MIN_WINDOW),
         };
         stream.fill_window();
         stream
@@ -110,7 +102,7 @@ impl SegmentStream {
     /// Starts with a window for the nearest holder's link, so that the uploads of a few blocks take one round trip.
     pub fn skip_slow_start(&mut self) {
         let round_trip = self.source.find_round_trip_range().unwrap_or_default().0;
-        self.window = (round_trip.div_duration_f32(REQUEST_SPACING) as usize).clamp(STANDBY_WINDOW, MAX_WINDOW);
+        self.window = RequestWindow::new(STANDBY_WINDOW.max(round_trip.div_duration_f32(REQUEST_SPACING) as usize));
         self.fill_window();
     }
 
@@ -142,21 +134,15 @@ impl SegmentStream {
 
     /// Widens the window while the reader `is_waiting` for responses, unless they queue at their sources or here.
     fn adjust_window(&mut self, duration: Duration, is_waiting: bool) {
-        self.min_duration = self.min_duration.min(duration);
-        let link_duration = self.source.find_round_trip_range().unwrap_or_default().1.max(self.min_duration);
-        let is_reader_behind =
-            self.in_flight.len() >= MIN_WINDOW && self.in_flight.iter().all(|it| it.task.is_finished());
-        self.window = match (duration > link_duration + MAX_QUEUE_DELAY, is_waiting) {
-            (true, _) => self.window - 1,
-            // The responses of one round trip arrive together, so the reader waits only about once for each window.
-            (false, true) => self.window + self.window.div_ceil(2),
-            (false, false) => self.window - usize::from(is_reader_behind && self.window > STANDBY_WINDOW),
-        }
-        .clamp(MIN_WINDOW, MAX_WINDOW);
+        let (size, round_trip) = (self.window.size(), self.source.find_round_trip_range().unwrap_or_default().1);
+        let is_reader_behind = size > STANDBY_WINDOW && self.in_flight.iter().all(|it| it.task.is_finished());
+        // The responses of one round trip arrive together, so the reader waits only about once for each window.
+        let change = if is_waiting { size.div_ceil(2) as isize } else { -isize::from(is_reader_behind) };
+        self.window.record_response(duration, round_trip, change);
     }
 
     fn fill_window(&mut self) {
-        while self.in_flight.len() < self.window && !self.unrequested.is_empty() {
+        while self.in_flight.len() < self.window.size() && !self.unrequested.is_empty() {
             let batch = self.take_batch();
             self.in_flight.push_back(self.start_batch(batch));
         }

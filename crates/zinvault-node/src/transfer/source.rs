@@ -288,7 +288,7 @@ impl VolumeSource {
     }
 
     /// Returns the round trips of the nearest and of the farthest holder whose link has been measured.
-    pub(super) fn find_round_trip_range(&self) -> Option<(Duration, Duration)> {
+    pub(crate) fn find_round_trip_range(&self) -> Option<(Duration, Duration)> {
         let round_trips = Vec::from_iter(self.peers.lock().iter().filter_map(|peer| self.find_round_trip(peer)));
         round_trips.iter().copied().min().zip(round_trips.iter().copied().max())
     }

@@ -74,19 +74,9 @@ impl PositionedFile {
         self.file.write_all_at(bytes, offset).with_path("write", &self.path)
     }
 
-    /// Frees the disk space of `range`, which then reads as zeros. It does nothing where sparse files are unsupported.
+    /// See [`crate::durable::punch_hole`].
     pub fn punch_hole(&self, range: std::ops::Range<u64>) -> StoreResult<()> {
-        #[cfg(target_os = "linux")]
-        {
-            use rustix::fs::{FallocateFlags, fallocate};
-            let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-            match fallocate(&self.file, flags, range.start, range.end - range.start) {
-                Err(rustix::io::Errno::OPNOTSUPP) => {}
-                result => return result.map_err(io::Error::from).with_path("punch a hole in", &self.path),
-            }
-        }
-        tracing::debug!(path = %self.path.display(), ?range, "the file system cannot free a part of a file");
-        Ok(())
+        crate::durable::punch_hole(&self.file, range).with_path("punch a hole in", &self.path)
     }
 
     pub fn read_bytes(&self, offset: u64, length: usize) -> StoreResult<Vec<u8>> {

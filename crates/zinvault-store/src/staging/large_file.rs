@@ -29,8 +29,8 @@ pub(super) const PARTIAL_EXTENSION: &str = "partial";
 /// Receives a large file. Its memory is the outboard, 0.4% of the file's size.
 #[derive(Debug)]
 pub struct LargeFileWriter {
-    deal: Deal,
-    file: NamedTempFile,
+    pub(super) deal: Deal,
+    pub(super) file: NamedTempFile,
     hasher: ContentHasher,
     background_sync: BackgroundSync,
 }

@@ -9,6 +9,8 @@
 
 mod large_file;
 mod log;
+mod partial_file;
+mod presealed_file;
 mod recovery;
 #[cfg(test)]
 pub(crate) mod tests;
@@ -29,6 +31,8 @@ use zinvault_seal::content::{ContentDigest, SEGMENT_LENGTH, get_outboard_length,
 use self::large_file::LargeFile;
 pub use self::large_file::{LargeFileWriter, VerifiedLargeFile};
 use self::log::{CompactionSelection, Log, LogRecord};
+pub use self::partial_file::{PartialFile, PartialFileReader};
+pub use self::presealed_file::PresealedFile;
 use crate::replica::VerifiedContent;
 use crate::{IoContext, StoreResult, durable};
 
@@ -107,6 +111,11 @@ impl StagedFile {
     /// Returns the account of the file's deal.
     pub fn account_id(&self) -> zinvault_ledger::ids::AccountId {
         self.deal.account_id
+    }
+
+    /// Returns the file's length in bytes.
+    pub fn size(&self) -> u64 {
+        self.deal.size
     }
 
     /// Returns the last height at which a block may record the file's deal.
@@ -234,6 +243,11 @@ impl StagingStore {
     /// Starts to receive the file of `deal`. Dropping the writer deletes what it has written.
     pub fn create_large_file(&self, deal: Deal) -> StoreResult<LargeFileWriter> {
         LargeFileWriter::create(&self.directory, deal)
+    }
+
+    /// Creates an empty store for the sealed segments of one file.
+    pub fn create_presealed_file(&self) -> StoreResult<PresealedFile> {
+        PresealedFile::create(&self.directory)
     }
 
     /// Durably adds `file`.

@@ -156,3 +156,26 @@ fn compaction_frees_the_log_files_that_a_few_records_retain() {
         assert_eq!(read_file(&store, &deal), Some(content));
     }
 }
+
+#[test]
+fn segments_arrive_in_any_order_and_are_readable_at_once() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = StagingStore::open(directory.path()).unwrap();
+    let (deal, content) = generate_file(3 * SEGMENT_LENGTH + 5, 10);
+    let segments = Vec::from_iter(content.chunks(SEGMENT_LENGTH));
+    let mut file = PartialFile::new(store.create_large_file(deal).unwrap()).unwrap();
+    let reader = file.reader().clone();
+    for (index, bytes) in [(4, segments[3]), (3, segments[0]), (0, segments[3])] {
+        assert!(matches!(file.write_segment(index, bytes), Err(StoreError::InvalidArgument(_))));
+        assert!(reader.read_segment(index).is_err());
+    }
+    for (index, expected_count) in [(3, 0), (0, 1), (2, 1), (0, 1), (1, 4)] {
+        file.write_segment(index, segments[index as usize]).unwrap();
+        assert_eq!(file.segment_count(), expected_count);
+        assert_eq!(reader.read_segment(index).unwrap(), segments[index as usize]);
+    }
+    store.add_large_file(file.verify().unwrap()).unwrap();
+    drop(store);
+    let staged = StagingStore::open(directory.path()).unwrap().get_file(&deal.compute_id()).unwrap();
+    assert_eq!((0..4).flat_map(|index| staged.read_segment(index).unwrap()).collect::<Vec<_>>(), content);
+}

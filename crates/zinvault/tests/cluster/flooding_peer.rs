@@ -95,6 +95,7 @@ fn build_valid_body(channel: Channel, sequence: u64) -> Vec<u8> {
         // The whole index of volume 0.
         Channel::Request(Protocol::Index) => encode(&(0u8, vec![0u32], 0u32, 1u32)),
         // All orders.
+        Channel::Request(Protocol::IngestPush) => encode(&([7u8; 32], 0u64, 1u8, 0u64, vec![7u8; 1 << 10])),
         Channel::Request(Protocol::Decoding) => encode(&(0u32, 0u64)),
         Channel::Request(Protocol::Withholding) => encode(&(0u8, 0u64, 0u64)),
     }

@@ -107,6 +107,15 @@ fn files_pass_a_slow_uplink_once() {
 }
 
 #[test]
+fn file_passes_an_uplink_on_which_no_connection_carries_all_of_it() {
+    let (devnet, size) = (Devnet::start("--operators 4"), 12 << 20);
+    let uplink = Uplink::start_with_connection_limit(10_000_000, (3 << 20) + 100_000);
+    save_with_put(&devnet, &uplink, &[generate_content(1, size)]);
+    let sent_bytes = uplink.take_usage().sent_bytes as usize;
+    assert!((size..size * 3 / 2).contains(&sent_bytes), "{sent_bytes} bytes were sent for a file of {size}");
+}
+
+#[test]
 #[ignore = "takes several minutes, and needs 32 cores, 40 GB of disk and a release build"]
 fn uploads_use_most_of_every_uplink() {
     std::thread::scope(|scope| {

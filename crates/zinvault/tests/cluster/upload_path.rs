@@ -1,11 +1,15 @@
 //! What an operator does with uploads: refusals, failover, and the removal of data that finality replaces.
 
+use std::path::PathBuf;
+
 use rustix::process::Signal;
 use zinvault_client::wire::{
-    DEAL_HEADER, DEAL_OFFSET_HEADER, EARLY_UPLOAD_PATH, ErrorBody, ErrorCode, UPLOAD_PATH, encode_deal_header,
+    DEAL_HEADER, DEAL_OFFSET_HEADER, EARLY_UPLOAD_PATH, ErrorBody, ErrorCode, RESUMPTION_HEADER, Request, Resumption,
+    UPLOAD_PATH, UploadOffsetRequest, UploadOrderRequest, VOLUME_HEADER, encode_deal_header, encode_resumption_header,
 };
 use zinvault_client::{FileDigest, Network, key_file};
 use zinvault_ledger::deal::{Deal, SignedDeal};
+use zinvault_ledger::upload_order::{UploadVolume, VolumeRole};
 use zinvault_ledger::{Hash, codec};
 
 use crate::harness::{Devnet, generate_content, list_files, poll_until, wait_until};
@@ -80,6 +84,74 @@ fn operators_refuse_bad_deals_and_charge_a_repeated_deal_once() {
     // A later file of the same size has the same price, and its receipt shows that the first charge is final.
     let price = devnet.save_file(&generate_content(3, content.len()))["price"].as_u64().unwrap();
     devnet.assert_charged(balance, 2 * price);
+}
+
+fn call_node<R: Request>(devnet: &Devnet, url: &str, request: &R) -> R::Response {
+    let response = devnet.http.post(format!("{url}{}", R::PATH)).body(codec::encode(request)).send().unwrap();
+    codec::decode(&response.error_for_status().unwrap().bytes().unwrap(), R::MAX_RESPONSE_LENGTH).unwrap()
+}
+
+#[test]
+fn large_file_is_sealed_everywhere_while_it_arrives_and_resumes_only_under_its_token() {
+    const MIB: usize = 1 << 20;
+    let devnet = Devnet::start("--operators 5");
+    let is_usable = |volume: &UploadVolume| volume.is_bulk && volume.role == VolumeRole::Active;
+    let find_volume = || {
+        call_node(&devnet, &devnet.cluster.nodes[0].process.url, &UploadOrderRequest)
+            .volumes
+            .into_iter()
+            .find(is_usable)
+    };
+    let volume = poll_until(devnet.get_intervals(30), find_volume).unwrap();
+    let entry_holder = devnet.cluster.nodes.iter().find(|it| it.operator_id == Some(volume.entry_holder_id)).unwrap();
+    let (url, content) = (&entry_holder.process.url, generate_content(1, 9 * MIB + 1));
+    let deal = sign_deal(&devnet, 0, build_deal(&devnet, &content));
+    let send_body = |token: Hash, offset: usize, body: reqwest::blocking::Body| {
+        let resumption = encode_resumption_header(&Resumption { token, offset: offset as u64 });
+        let request = devnet.http.post(format!("{url}{UPLOAD_PATH}")).header(VOLUME_HEADER, volume.volume_id);
+        let request = request.header(DEAL_HEADER, encode_deal_header(&deal)).header(RESUMPTION_HEADER, resumption);
+        let response = request.body(body).send().unwrap();
+        if response.status().is_success() { Ok(()) } else { Err(response.json::<ErrorBody>().unwrap().error.code) }
+    };
+    let fetch_offset = |token| call_node(&devnet, url, &UploadOffsetRequest { deal_id: deal.deal.compute_id(), token });
+    let (token, other_token) = (Hash([1; 32]), Hash([2; 32]));
+    let list_counts = |name| Vec::from_iter((0..5).map(|index| devnet.get_counter(index, name).unwrap() as usize));
+    let first_counts = list_counts("sealed_bytes");
+
+    // The body ends early, so the request fails, and the whole segments before its end stay.
+    assert_eq!(send_body(token, 0, content[..6 * MIB + 5].to_vec().into()), Err(ErrorCode::DigestMismatch));
+    assert_eq!([token, other_token].map(fetch_offset), [6 * MIB as u64, 0]);
+    wait_until("every node has sealed the segments so far", devnet.get_intervals(60), || {
+        list_counts("sealed_bytes").iter().zip(&first_counts).all(|(count, first_count)| count - first_count >= 6 * MIB)
+    });
+    for (token, offset, expected) in [
+        (other_token, 6 * MIB, ErrorCode::Unavailable),
+        (token, 7 * MIB, ErrorCode::Unavailable),
+        (token, 6 * MIB - 1, ErrorCode::Unavailable),
+        (token, 10 * MIB, ErrorCode::BadRequest),
+    ] {
+        let body = if offset < content.len() { vec![0; 10] } else { Vec::new() };
+        assert_eq!(send_body(token, offset, body.into()), Err(expected), "offset {offset}");
+    }
+    assert_eq!(send_body(token, 6 * MIB, content[6 * MIB..].to_vec().into()), Ok(()));
+    wait_until("three nodes have stored their presealed segments", devnet.get_intervals(60), || {
+        list_counts("presealed_bytes").iter().filter(|count| **count >= 5 * MIB).count() >= 3
+    });
+    devnet.wait_for_receipt(&devnet.start_upload(&content));
+    devnet.assert_readable(&content);
+
+    // Wrong bytes are passed on and sealed too, but never staged or stored.
+    let content = generate_content(2, 9 * MIB);
+    let deal = sign_deal(&devnet, 0, build_deal(&devnet, &content));
+    let request = devnet.http.post(format!("{url}{UPLOAD_PATH}")).header(VOLUME_HEADER, volume.volume_id);
+    let response = request.header(DEAL_HEADER, encode_deal_header(&deal)).body(vec![0; content.len()]).send().unwrap();
+    assert_eq!(response.json::<ErrorBody>().unwrap().error.code, ErrorCode::DigestMismatch);
+    let is_partial = |path: &PathBuf| path.extension().is_some_and(|extension| extension == "partial");
+    wait_until("no node has a partial file", devnet.get_intervals(60), || {
+        !devnet.cluster.nodes.iter().any(|node| list_files(&node.data_dir.join("staging")).iter().any(is_partial))
+    });
+    devnet.save_file(&content);
+    devnet.assert_readable(&content);
 }
 
 #[test]

@@ -41,13 +41,18 @@ pub struct Uplink {
 
 impl Uplink {
     pub fn start(bytes_per_second: u64) -> Self {
+        Self::start_with_connection_limit(bytes_per_second, u64::MAX)
+    }
+
+    /// Cuts each connection after it has carried `max_connection_bytes` toward the network.
+    pub fn start_with_connection_limit(bytes_per_second: u64, max_connection_bytes: u64) -> Self {
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         let listener = runtime.block_on(TcpListener::bind((Ipv4Addr::LOCALHOST, 0))).unwrap();
         let (url, usage) = (format!("http://{}", listener.local_addr().unwrap()), Arc::<Mutex<UplinkUsage>>::default());
         let shared_usage = usage.clone();
         runtime.spawn(async move {
             while let Ok((client, _)) = listener.accept().await {
-                tokio::spawn(serve_connection(client, bytes_per_second, shared_usage.clone()));
+                tokio::spawn(serve_connection(client, bytes_per_second, max_connection_bytes, shared_usage.clone()));
             }
         });
         Self { url, usage, _runtime: runtime }
@@ -68,7 +73,12 @@ impl Uplink {
 }
 
 /// A client uses a connection for one node only, so the first request line names the port for all.
-async fn serve_connection(client: TcpStream, bytes_per_second: u64, usage: Arc<Mutex<UplinkUsage>>) -> Option<()> {
+async fn serve_connection(
+    client: TcpStream,
+    bytes_per_second: u64,
+    max_bytes: u64,
+    usage: Arc<Mutex<UplinkUsage>>,
+) -> Option<()> {
     client.set_nodelay(true).ok()?;
     let (client_reader, client_writer) = client.into_split();
     let (mut client_reader, mut line) = (BufReader::new(client_reader), String::new());
@@ -96,11 +106,16 @@ async fn serve_connection(client: TcpStream, bytes_per_second: u64, usage: Arc<M
         *usage.free_time.insert(end_time)
     };
     let chunk_length = bytes_per_second as usize / 100;
-    tokio::join!(
-        copy_delayed(line.as_bytes().chain(client_reader), node_writer, chunk_length, reserve_link),
-        copy_delayed(node_reader, client_writer, 64 << 10, |_| Instant::now()),
-    );
-    Some(())
+    let mut request_reader = line.as_bytes().chain(client_reader).take(max_bytes);
+    let copy_requests = async {
+        copy_delayed(&mut request_reader, node_writer, chunk_length, reserve_link).await;
+        if request_reader.limit() > 0 { Ok(()) } else { Err(()) }
+    };
+    let copy_responses = async {
+        copy_delayed(node_reader, client_writer, 64 << 10, |_| Instant::now()).await;
+        Ok(())
+    };
+    tokio::try_join!(copy_requests, copy_responses).map(drop).ok()
 }
 
 /// `reserve_link` returns the time at which a chunk has left the sender.
