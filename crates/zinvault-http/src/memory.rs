@@ -1,7 +1,21 @@
-//! Returns the buffers of closed connections to the operating system. The allocator of glibc keeps them otherwise.
+//! Returns free memory, such as the buffers of closed connections, to the operating system. The allocator of glibc keeps
+//! it otherwise.
+
+use std::time::Duration;
 
 /// Memory is released once half of the connections have closed, and at least this many.
 const MIN_CLOSED_COUNT: usize = 256;
+
+/// Releasing memory locks each arena in turn for some milliseconds, and pages that are used again fault once more.
+const RELEASE_INTERVAL: Duration = Duration::from_secs(30);
+
+/// Makes a process shrink after a burst of any kind. It never completes.
+pub async fn release_memory_periodically() {
+    loop {
+        tokio::time::sleep(RELEASE_INTERVAL).await;
+        crate::run_blocking(release_free_memory).await;
+    }
+}
 
 /// The most connections that a listener has had since memory was last released.
 #[derive(Default)]

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use axum::Router;
+use futures::FutureExt;
 
 use crate::NodeContext;
 
@@ -12,6 +13,7 @@ pub(crate) fn start_services(context: &Arc<NodeContext>) -> anyhow::Result<Route
     context.spawn_service("operator-id", crate::keys::check_operator_id(context.clone()));
     context.spawn_service("disk health", crate::disk_health::monitor_disks(context.clone()));
     crate::emulated_slowness::start(context);
+    context.spawn_service("memory release", zinvault_http::release_memory_periodically().map(Ok));
     crate::query::spawn(context);
     crate::withholding::spawn_services(context);
     let router = router.merge(crate::query::build_router(context));
