@@ -9,7 +9,7 @@ use zinvault_ledger::ids::{DealId, Height, Tick};
 use zinvault_ledger::parameters::Parameters;
 use zinvault_wire::WireError;
 
-use crate::{Attempts, ChainPosition, Context, MAX_LAG_BLOCKS, Selection, SendPass, Slot, Target};
+use crate::{Attempts, ChainPosition, Context, FlowId, MAX_LAG_BLOCKS, Selection, SendPass, Slot, Target};
 
 /// An acknowledged deal may miss the next blocks. If it is not recorded within this, it is sent again.
 const RECORD_TIMEOUT: Timeout = Timeout { block_count: 4, half_unit_count: 1 };
@@ -102,6 +102,7 @@ struct Timeout {
 pub struct Upload {
     /// Each pass sets its own `expiry_tick`.
     deal: Deal,
+    flow_id: FlowId,
     min_sequence: u32,
     is_resumed: bool,
     /// The position at which the last look-up started.
@@ -133,6 +134,7 @@ impl Upload {
     pub fn new(deal: Deal, is_resumed: bool) -> Self {
         Self {
             deal,
+            flow_id: FlowId::default(),
             min_sequence: deal.sequence,
             is_resumed,
             lookup_position: ChainPosition::default(),
@@ -149,6 +151,11 @@ impl Upload {
             wait_end_ms: 0,
             wait_end_height: 0,
         }
+    }
+
+    /// Queues the upload with those of `flow_id` instead of the account's default flow.
+    pub fn with_flow(self, flow_id: FlowId) -> Self {
+        Self { flow_id, ..self }
     }
 
     /// Notes which blocks the look-up that starts now will cover.
@@ -212,7 +219,7 @@ impl Upload {
     /// Queues the next pass in the client's window.
     pub fn enqueue_pass(&self, context: &mut Context) -> Slot {
         let Deal { account_id, size, .. } = self.deal;
-        context.window.enqueue_upload(account_id, size, context.parameters.is_bulk_file(size))
+        context.window.enqueue_upload(account_id, self.flow_id, size, context.parameters.is_bulk_file(size))
     }
 
     /// Returns the target that a first pass would send the bytes to at once, so that they can go ahead of the deal.

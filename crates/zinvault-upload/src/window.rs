@@ -1,8 +1,8 @@
 //! Limits the bytes that a client has in transfer to what it has recently delivered in a few seconds.
 //!
 //! The limit follows acknowledgements alone, so one rule serves a slow uplink and a busy network. Bulk files have a lane
-//! of their own, and so do the first few files of each account, which thus wait for no busy account. Within a lane,
-//! accounts get equal bytes, and each account's files start in order.
+//! of their own, and so do the first few files of each flow, which thus wait for no busy one. Within a lane, accounts
+//! get equal bytes, and each flow's files start in order.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -38,11 +38,16 @@ const BULK_LIMIT_FACTOR: u64 = 4;
 const MAX_COUNTED_BYTES: u64 = 128 << 20;
 /// The longest gap between two paced starts, which covers an ordinary acknowledgement.
 const MAX_PACING_GAP_US: u64 = 300_000;
-/// An account's further files leave the lane for light accounts.
+/// A flow's further files leave the light lane.
 const MAX_LIGHT_SLOT_COUNT: u64 = 4;
+/// The most files of one account that pass its others, however many flows it has.
+const MAX_PASSING_SLOT_COUNT: u64 = 16;
 /// Each transfer has a connection.
 const MAX_TRANSFER_COUNT: u64 = 4_096;
 const MAX_BULK_TRANSFER_COUNT: u64 = 16;
+
+/// Tells apart the sources of one account's uploads, such as its filings and a migration.
+pub type FlowId = u64;
 
 /// One upload's position in the window, from [`Window::enqueue_upload`] to [`Window::release_slot`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -51,12 +56,15 @@ pub struct Slot {
     start_bytes: u64,
     number: u64,
     account_id: AccountId,
+    flow_id: FlowId,
+    /// Whether it goes ahead of the queue of its account.
+    is_passing: bool,
     lane_kind: LaneKind,
     counted_bytes: u64,
 }
 
 impl Slot {
-    /// Returns whether the upload is small and among the first few of its account.
+    /// Returns whether the upload is small and among the first few of its flow.
     pub fn is_light(&self) -> bool {
         self.lane_kind == LaneKind::Light
     }
@@ -115,8 +123,10 @@ pub struct Window {
     lane: Lane,
     bulk_lane: Lane,
     slot_count: u64,
-    /// The waiting and running slots of each account.
-    account_slot_counts: BTreeMap<AccountId, u64>,
+    /// The waiting and running slots of each flow.
+    flow_slot_counts: BTreeMap<(AccountId, FlowId), u64>,
+    /// Those of each account that pass its others.
+    passing_slot_counts: BTreeMap<AccountId, u64>,
     next_decrease_ms: u64,
     caution_end_ms: u64,
     limit_bytes: u64,
@@ -144,7 +154,8 @@ impl Default for Window {
             bulk_lane: Lane::default(),
             light_lane: Lane::default(),
             slot_count: 0,
-            account_slot_counts: BTreeMap::new(),
+            flow_slot_counts: BTreeMap::new(),
+            passing_slot_counts: BTreeMap::new(),
             next_decrease_ms: 0,
             caution_end_ms: 0,
             limit_bytes: INITIAL_LIMIT_BYTES,
@@ -163,21 +174,26 @@ impl Default for Window {
 
 impl Window {
     /// Queues an upload. It may start its pass once [`Self::poll_slot`] has returned the result.
-    pub(crate) fn enqueue_upload(&mut self, account_id: AccountId, size: u64, is_bulk: bool) -> Slot {
+    pub(crate) fn enqueue_upload(&mut self, account_id: AccountId, flow_id: FlowId, size: u64, is_bulk: bool) -> Slot {
         self.slot_count = self.slot_count.wrapping_add(1);
         let (number, counted_bytes) = (self.slot_count, count_request_bytes(size).min(MAX_COUNTED_BYTES));
-        let account_slot_count = self.account_slot_counts.entry(account_id).or_default();
-        *account_slot_count = account_slot_count.saturating_add(1);
-        let lane_kind = match *account_slot_count {
+        let flow_slot_count = increment_count(&mut self.flow_slot_counts, (account_id, flow_id));
+        let may_pass = self.passing_slot_counts.get(&account_id).is_none_or(|&count| count < MAX_PASSING_SLOT_COUNT);
+        let is_passing = may_pass && flow_slot_count <= if is_bulk { 1 } else { MAX_LIGHT_SLOT_COUNT };
+        if is_passing {
+            increment_count(&mut self.passing_slot_counts, account_id);
+        }
+        let lane_kind = match is_passing {
             _ if is_bulk => LaneKind::Bulk,
-            ..=MAX_LIGHT_SLOT_COUNT => LaneKind::Light,
-            _ => LaneKind::Ordinary,
+            true => LaneKind::Light,
+            false => LaneKind::Ordinary,
         };
         let lane = self.get_lane(lane_kind);
         let end_bytes = lane.account_end_bytes.entry(account_id).or_default();
-        let slot =
-            Slot { start_bytes: lane.current_bytes.max(*end_bytes), number, account_id, lane_kind, counted_bytes };
-        *end_bytes = slot.start_bytes.saturating_add(counted_bytes);
+        // A bulk file passes within its lane.
+        let start_bytes = if is_bulk && is_passing { lane.current_bytes } else { lane.current_bytes.max(*end_bytes) };
+        let slot = Slot { start_bytes, number, account_id, flow_id, is_passing, lane_kind, counted_bytes };
+        *end_bytes = start_bytes.saturating_add(counted_bytes).max(*end_bytes);
         lane.waiting_slots.insert(slot);
         slot
     }
@@ -192,11 +208,10 @@ impl Window {
 
     /// Ends `slot`, whether or not it has started.
     pub fn release_slot(&mut self, slot: Slot) {
-        let is_last_slot = |_: &AccountId, slot_count: &mut u64| {
-            *slot_count = slot_count.saturating_sub(1);
-            *slot_count == 0
-        };
-        self.account_slot_counts.extract_if(slot.account_id..=slot.account_id, is_last_slot).for_each(drop);
+        decrement_count(&mut self.flow_slot_counts, (slot.account_id, slot.flow_id));
+        if slot.is_passing {
+            decrement_count(&mut self.passing_slot_counts, slot.account_id);
+        }
         let lane = self.get_lane(slot.lane_kind);
         if !lane.remove_waiting_slot(&slot) {
             lane.running_bytes = lane.running_bytes.saturating_sub(slot.counted_bytes);
@@ -305,6 +320,18 @@ impl Window {
             LaneKind::Ordinary => &mut self.lane,
             LaneKind::Bulk => &mut self.bulk_lane,
         }
+    }
+}
+
+fn increment_count<K: Ord>(counts: &mut BTreeMap<K, u64>, key: K) -> u64 {
+    let count = counts.entry(key).or_default();
+    *count = count.saturating_add(1);
+    *count
+}
+
+fn decrement_count<K: Ord>(counts: &mut BTreeMap<K, u64>, key: K) {
+    if let Some(count @ 2..) = counts.remove(&key) {
+        counts.insert(key, count.saturating_sub(1));
     }
 }
 

@@ -119,3 +119,33 @@ fn a_light_account_and_small_files_pass_a_long_queue() {
     assert!(times_ms[&2] < 3_000 && times_ms[&1_002] < 5_000 && times_ms[&1_001] > 80_000, "{times_ms:?}");
     assert!((2..1_002).step_by(100).map(|index| times_ms[&index]).is_sorted());
 }
+
+#[test]
+fn filing_passes_the_migration_of_its_account_but_many_flows_pass_no_other_account() {
+    for size in [280_000, 72_000_000] {
+        let mut context = Context::new(Parameters::production(), 1);
+        let enqueue_file = |context: &mut Context, account_index, flow_id| {
+            let (account_id, file_id) = (AccountId([account_index; 32]), Hash::ZERO);
+            let deal =
+                Deal { account_id, file_id, sha256: file_id, size, sequence: 0, expiry_tick: 0, catalog_entry: None };
+            Upload::new(deal, false).with_flow(flow_id).enqueue_pass(context)
+        };
+        let mut running_slots = std::collections::VecDeque::new();
+        // Ends the running slots in turn until `slot` has started.
+        let mut count_releases = |context: &mut Context, slot: Slot| {
+            (0..).find(|_| {
+                running_slots.extend(std::iter::from_fn(|| context.window.poll_slot()));
+                running_slots.contains(&slot)
+                    || running_slots.pop_front().map(|it| context.window.release_slot(it)).is_none()
+            })
+        };
+        let migration = Vec::from_iter((0..1_000).map(|_| enqueue_file(&mut context, 0, 1)));
+        count_releases(&mut context, migration[20]);
+        let filing = enqueue_file(&mut context, 0, 2);
+        assert!(count_releases(&mut context, filing) <= Some(1), "size {size}");
+
+        (3..1_000).for_each(|flow_id| _ = enqueue_file(&mut context, 0, flow_id));
+        let other_filing = enqueue_file(&mut context, 1, 1);
+        assert!(count_releases(&mut context, other_filing) <= Some(20), "size {size}");
+    }
+}

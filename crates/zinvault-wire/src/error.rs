@@ -126,11 +126,12 @@ impl WireError {
 
 impl IntoResponse for WireError {
     fn into_response(self) -> Response {
-        let status = self.code.to_status();
+        let (status, retry_after_s) =
+            (self.code.to_status(), self.retry.map_or(1, |it| it.after_ms.div_ceil(1_000).max(1)));
         let body = serde_json::to_vec(&ErrorBody { error: self }).expect("an error body has only strings and numbers");
         let mut response = (status, [(header::CONTENT_TYPE, "application/json")], body).into_response();
         if matches!(status, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE) {
-            response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from_static("1"));
+            response.headers_mut().insert(header::RETRY_AFTER, retry_after_s.into());
         } else if status == StatusCode::UNAUTHORIZED {
             response.headers_mut().insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
         }

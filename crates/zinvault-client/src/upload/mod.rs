@@ -21,7 +21,7 @@ use tokio::sync::SetOnce;
 use zinvault_ledger::catalog_log::{AttachedEntry, STANDALONE_ENTRY_SEQUENCE};
 use zinvault_ledger::deal::Deal;
 use zinvault_ledger::ids::{DealId, Height};
-use zinvault_upload::{DealStatus, KnownDeal, LookupResult, MAX_LAG_BLOCKS, Step, Upload, UploadError};
+use zinvault_upload::{DealStatus, FlowId, KnownDeal, LookupResult, MAX_LAG_BLOCKS, Step, Upload, UploadError};
 
 pub use content::{Content, FileDigest, FileHasher, FileVersion};
 pub use early_lookup::EarlyLookup;
@@ -63,6 +63,8 @@ pub struct UploadRequest {
     pub is_resumed: bool,
     /// Set if a [`crate::SecretScanner`] has accepted the content, which is then not read for that again.
     pub is_scanned: bool,
+    /// The first few uploads of a flow pass the waiting ones of the account's other flows.
+    pub flow_id: FlowId,
     /// The result of [`Client::start_lookup`] for this file and account.
     pub early_lookup: Option<EarlyLookup>,
     pub observer: Option<Arc<dyn ProgressObserver>>,
@@ -79,6 +81,7 @@ impl UploadRequest {
             min_sequence: 0,
             is_resumed: false,
             is_scanned: false,
+            flow_id: FlowId::default(),
             early_lookup: None,
             observer: None,
         }
@@ -117,7 +120,8 @@ impl Client {
             (request.min_sequence, request.catalog_entry.as_deref().map(AttachedEntry::from_bytes));
         let deal = Deal { account_id, file_id, sha256, size, sequence, expiry_tick: 0, catalog_entry };
         let tracked = TrackedDeal::new(deal.compute_id(), account_id, request.observer.clone());
-        let (upload, registration) = (Upload::new(deal, request.is_resumed), self.tracker.register_deal(tracked));
+        let upload = Upload::new(deal, request.is_resumed).with_flow(request.flow_id);
+        let registration = self.tracker.register_deal(tracked);
         let pushed_receipt = Arc::new(SetOnce::new());
         let mut driver = Driver {
             client: self,

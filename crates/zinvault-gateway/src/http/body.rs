@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use tokio::time::{Instant, timeout_at};
 use zinvault_client::wire::WireError;
-use zinvault_client::{FileDigest, SecretScanner};
+use zinvault_client::{FileDigest, FlowId, SecretScanner};
 use zinvault_ledger::ids::AccountId;
 
 use super::Services;
@@ -74,11 +74,12 @@ impl<'a, 'b> PartReader<'a, 'b> {
 pub(super) async fn receive_upload(
     services: &Services,
     account_id: AccountId,
+    flow_id: FlowId,
     chunks: &mut BodyChunks<'_>,
     declared_size: Option<u64>,
 ) -> Result<ReceivedUpload, WireError> {
     services.uploads.check_file_size(declared_size.unwrap_or(0))?;
-    let mut admission = services.uploads.admit_upload(account_id, declared_size.unwrap_or(0))?;
+    let mut admission = services.uploads.admit_upload(account_id, flow_id, declared_size.unwrap_or(0))?;
     // A body that goes to disk has one part being written while the next is read.
     let buffer_length = declared_size.unwrap_or(u64::MAX).min(2 * BUFFER_LENGTH);
     let mut reader = PartReader::new(&services.buffer_quota, account_id, chunks, buffer_length)?;

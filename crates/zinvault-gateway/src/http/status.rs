@@ -89,7 +89,7 @@ pub(super) async fn get_gateway_status(State(services): State<Arc<Services>>) ->
         "pause_reason": pause_reason,
         "expiry_warning": services.renewal.get_public_warning(),
         "pending_uploads": uploads.pending_quota.get_usage(),
-        "unsent_uploads": uploads.unsent_quota.get_usage(),
+        "unsent_uploads": uploads.send_queue.quota.get_usage(),
         "spool_bytes": uploads.spool_quota.get_usage(),
         "read_cache": uploads.read_cache.get_statistics(),
     })))

@@ -25,7 +25,8 @@ use super::receipt::build_pending_body;
 use super::recheck::find_current_entry;
 use crate::accounts::QUOTE_TIMEOUT;
 use crate::uploads::{
-    Commitment, Listing, ListingReceiver, Submission, build_concurrent_write_error, build_name_taken_error, build_write,
+    Commitment, Listing, ListingReceiver, Submission, build_concurrent_write_error, build_name_taken_error,
+    build_write, compute_flow_id,
 };
 
 const MAX_CONTENT_TYPE_LENGTH: usize = 255;
@@ -123,7 +124,9 @@ async fn accept_upload(
     // The write begins with the request, so a slow body does not let it replace a later request's.
     let write = catalog.begin_write(Write { guard, ..build_write(parameters.name.clone(), get_content_type(headers)) });
     let transfer_start = Instant::now();
-    let received = receive_upload(services, account_id, &mut body.map_err(convert_body_error), declared_size).await?;
+    let flow_id = compute_flow_id(headers, parameters.name.as_deref().unwrap_or_default().as_bytes());
+    let received =
+        receive_upload(services, account_id, flow_id, &mut body.map_err(convert_body_error), declared_size).await?;
     if unexpected_id.is_some_and(|file_id| file_id != received.digest.file_id) {
         return Err(build_name_taken_error());
     }

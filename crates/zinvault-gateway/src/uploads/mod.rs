@@ -3,6 +3,7 @@
 mod listing;
 mod names;
 mod registry;
+mod send_queue;
 
 use std::collections::{HashMap, HashSet};
 use std::io;
@@ -19,7 +20,7 @@ use zinvault_client::config::GatewayLimits;
 use zinvault_client::receipt::Receipt;
 use zinvault_client::time::get_current_time_ms;
 use zinvault_client::wire::{ErrorCode, WireError};
-use zinvault_client::{AccountKey, Client, EarlyLookup, FileDigest, ReadCache, StageTimer, UploadRequest};
+use zinvault_client::{AccountKey, Client, EarlyLookup, FileDigest, FlowId, ReadCache, StageTimer, UploadRequest};
 use zinvault_ledger::ids::{AccountId, FileId};
 
 pub(crate) use listing::{Commitment, Listing, ListingReceiver, build_write};
@@ -27,6 +28,8 @@ use names::{ListedNames, PendingName, PendingNames};
 pub(crate) use names::{NameId, build_concurrent_write_error, build_name_taken_error};
 use registry::Registry;
 pub(crate) use registry::Upload;
+pub(crate) use send_queue::compute_flow_id;
+use send_queue::{QueueSlot, SendQueue};
 
 use crate::accounts::{Account, Accounts};
 use crate::admission::{Quota, Reservation};
@@ -39,7 +42,7 @@ const FAILURE_RETENTION_MS: u64 = 30 * 24 * 3600 * 1000;
 pub(crate) struct Admission {
     pub spool_bytes: Reservation,
     pending_slot: Reservation,
-    unsent_slot: Reservation,
+    unsent_slot: QueueSlot,
     stage_timer: StageTimer,
     early_lookup: Option<EarlyLookup>,
 }
@@ -70,7 +73,7 @@ pub(crate) struct Submission {
 pub(crate) struct Uploads {
     pub spool: Spool,
     pub pending_quota: Arc<Quota>,
-    pub unsent_quota: Arc<Quota>,
+    pub send_queue: Arc<SendQueue>,
     pub spool_quota: Arc<Quota>,
     pub pending_names: PendingNames,
     pub read_cache: Arc<ReadCache>,
@@ -113,7 +116,7 @@ impl Uploads {
             catalogs,
             spool,
             pending_quota: Quota::new("pending upload slots", limits.max_pending_uploads as u64),
-            unsent_quota: Quota::new("send queue slots", limits.max_unsent_uploads as u64),
+            send_queue: SendQueue::new(&limits),
             spool_quota: Quota::new("spool bytes", limits.max_spool_bytes),
             pending_names: PendingNames::default(),
             read_cache: ReadCache::new(client.clone(), limits.max_cache_bytes),
@@ -134,7 +137,7 @@ impl Uploads {
                 let admission = Admission {
                     spool_bytes: uploads.spool_quota.force_reserve(account_id, record.digest.size),
                     pending_slot: uploads.pending_quota.force_reserve(account_id, 1),
-                    unsent_slot: uploads.unsent_quota.force_reserve(account_id, 1),
+                    unsent_slot: uploads.send_queue.force_reserve(account_id),
                     stage_timer: StageTimer::start(),
                     early_lookup: None,
                 };
@@ -224,9 +227,9 @@ impl Uploads {
     }
 
     /// Reserves room for an upload of `size` bytes, before any of them is read.
-    pub fn admit_upload(&self, account_id: AccountId, size: u64) -> Result<Admission, WireError> {
+    pub fn admit_upload(&self, account_id: AccountId, flow_id: FlowId, size: u64) -> Result<Admission, WireError> {
         Ok(Admission {
-            unsent_slot: self.unsent_quota.try_reserve(account_id, 1)?,
+            unsent_slot: self.send_queue.try_reserve(account_id, flow_id)?,
             pending_slot: self.pending_quota.try_reserve(account_id, 1)?,
             spool_bytes: self.spool_quota.try_reserve(account_id, size)?,
             stage_timer: StageTimer::start(),
@@ -299,6 +302,7 @@ impl Uploads {
         let (upload, request) = match earlier_upload.filter(|it| has_marker || it.is_live(get_current_time_ms())) {
             Some(upload) => (upload, None),
             None => {
+                let flow_id = admission.unsent_slot.flow_id;
                 let upload = Upload::new(
                     file_id,
                     account.id,
@@ -311,6 +315,7 @@ impl Uploads {
                     is_resumed,
                     // An earlier release may have spooled the content without a scan.
                     is_scanned: !is_resumed,
+                    flow_id,
                     early_lookup: admission.early_lookup,
                     observer: Some(upload.clone()),
                     ..UploadRequest::new(account, record.digest, record.to_content())

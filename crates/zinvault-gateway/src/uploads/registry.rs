@@ -14,7 +14,7 @@ use zinvault_client::wire::WireError;
 use zinvault_client::{AccountKey, Client, Progress, ProgressObserver, Stage, StageDurations, StageTimer};
 use zinvault_ledger::ids::{AccountId, FileId};
 
-use crate::admission::Reservation;
+use super::QueueSlot;
 
 /// Older receipts are fetched from the network again.
 const MAX_RECEIPTS: usize = 100_000;
@@ -35,7 +35,7 @@ pub(crate) struct Upload {
     progress: Mutex<Progress>,
     stage_timer: Mutex<StageTimer>,
     /// Held until three holders have acknowledged the bytes.
-    unsent_reservation: Mutex<Option<Reservation>>,
+    unsent_slot: Mutex<Option<QueueSlot>>,
 }
 
 impl Upload {
@@ -44,11 +44,11 @@ impl Upload {
         file_id: FileId,
         account_id: AccountId,
         size: u64,
-        unsent_reservation: Option<Reservation>,
+        mut unsent_slot: Option<QueueSlot>,
         mut stage_timer: StageTimer,
     ) -> Arc<Self> {
         stage_timer.finish_stage(Stage::Spool);
-        let unsent_reservation = Mutex::new(unsent_reservation);
+        unsent_slot.iter_mut().for_each(|slot| slot.mark_spooled(size));
         Arc::new(Self {
             file_id,
             account_id,
@@ -58,7 +58,7 @@ impl Upload {
             is_unreadable: AtomicBool::new(false),
             progress: Mutex::default(),
             stage_timer: Mutex::new(stage_timer),
-            unsent_reservation,
+            unsent_slot: Mutex::new(unsent_slot),
         })
     }
 
@@ -96,7 +96,7 @@ impl ProgressObserver for Upload {
     fn report_progress(&self, progress: Progress) {
         *self.progress.lock() = progress;
         if progress != Progress::Sending {
-            self.unsent_reservation.lock().take();
+            self.unsent_slot.lock().take().into_iter().for_each(QueueSlot::mark_delivered);
         }
     }
 
@@ -138,7 +138,7 @@ impl Registry {
             Ok(_) => (&mut self.saved_uploads, MAX_RECEIPTS),
             Err(_) => (&mut self.failed_uploads, MAX_FAILURES),
         };
-        upload.unsent_reservation.lock().take();
+        upload.unsent_slot.lock().take().filter(|_| result.is_ok()).into_iter().for_each(QueueSlot::mark_delivered);
         upload.report_finished_stage(Stage::Proof);
         let _ = upload.result.set(result);
         if queue.len() == capacity

@@ -116,6 +116,7 @@ pub(super) async fn assemble_parts(
         return Err(s3_error!(InvalidRequest, "x-amz-mp-object-size differs from the parts' {size} bytes"));
     }
     let account_id = upload.description.account_id;
+    let flow_id = crate::uploads::compute_flow_id(&headers, format!("{}/", upload.description.bucket).as_bytes());
     let part_paths: Vec<_> = parts.iter().map(|(_, part)| part.path.clone()).collect();
     let checksums = zinvault_client::run_blocking(move || verify_parts(&upload.description, &parts, &headers)).await?;
     let files = futures::stream::iter(part_paths).then(tokio::fs::File::open);
@@ -125,6 +126,6 @@ pub(super) async fn assemble_parts(
         .map_err(to_disk_error)
         .fuse()
         .boxed();
-    let received = receive_upload(services, account_id, &mut chunks, Some(size)).await;
+    let received = receive_upload(services, account_id, flow_id, &mut chunks, Some(size)).await;
     Ok((received.map_err(to_s3_error)?, checksums))
 }

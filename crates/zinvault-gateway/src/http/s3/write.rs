@@ -145,13 +145,14 @@ impl<'a> Session<'a> {
     ) -> S3Result<S3Response<PutObjectOutput>> {
         let mut attributes = parse_attributes(&request.headers)?;
         let path = build_path(&request.input.bucket, &request.input.key);
+        let flow_id = crate::uploads::compute_flow_id(&request.headers, &path);
         let write = self.begin_write(path, &request.headers, reserved).await?;
         let (blob, bucket) = (request.input.body.take(), request.input.bucket.clone());
         let mut body = self.open_request_body(&request, blob)?;
         // It shares the connection's read buffer, which a waiting request should not keep alive.
         drop(request);
         let (services, size) = (&self.backend.services, Some(body.size));
-        let received = receive_upload(services, self.account_id(), &mut body.read_chunks(), size).await;
+        let received = receive_upload(services, self.account_id(), flow_id, &mut body.read_chunks(), size).await;
         let (received, digests) = (received.map_err(to_s3_error)?, body.verify_body()?);
         attributes.headers.extend(digests.checksum.clone().into_iter().chain([(ETAG_HEADER.into(), digests.md5)]));
         // The session has the last known state, which may be from long before the bucket's deletion.
