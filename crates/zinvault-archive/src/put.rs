@@ -114,7 +114,7 @@ impl Archive {
         let (mut scan, totals) = self.prepare_scan(paths, options).await?;
         let uses_log = self.uses_log(&scan).await?;
         let confirms_paths = self.check_run_can_finish(&scan, &totals, options, uses_log).await?;
-        progress.0.lock().file_count = totals.file_count;
+        progress.set_totals(totals.file_count, totals.byte_count);
         let run = Arc::new(Run {
             archive: self.clone(),
             catalog: catalog.clone(),
@@ -228,8 +228,9 @@ impl Run {
         {
             match content {
                 Ok(content) => {
+                    let progress = FileProgress::new(&self.progress, content.digest.size, permit);
                     let file = Box::new(PendingFile { path, is_root, root, content });
-                    tasks.spawn(self.clone().store_file(file, FileProgress::new(&self.progress, permit)));
+                    tasks.spawn(self.clone().store_file(file, progress));
                 }
                 Err(error) => self.report_result(path, Err(error)),
             }

@@ -67,6 +67,7 @@ pub(super) struct Scan {
 pub(super) struct ScanTotals {
     /// The number of items that [`Scan::hash_files`] yields.
     pub file_count: u64,
+    pub byte_count: u64,
     pub path_byte_count: u64,
     /// The price if every file is new.
     pub max_price: Credits,
@@ -119,6 +120,7 @@ impl Scan {
         run_blocking(move || {
             self.walk_files().fold(ScanTotals::default(), |totals, file| ScanTotals {
                 file_count: totals.file_count + 1,
+                byte_count: totals.byte_count.saturating_add(file.size),
                 path_byte_count: totals.path_byte_count + file.archive_path.map_or(0, |it| it.as_bytes().len() as u64),
                 max_price: totals.max_price.saturating_add(self.network.compute_price(file.size)),
             })

@@ -41,6 +41,9 @@ pub trait ProgressObserver: Send + Sync {
 
     /// Runs under the same lock when `stage` and all earlier ones have ended. A resend ends them again.
     fn report_finished_stage(&self, _stage: Stage) {}
+
+    /// Runs a few times a second while a large file is sent. `sent_length` may fall if the file is sent again.
+    fn report_sent_length(&self, _sent_length: u64) {}
 }
 
 impl<F: Fn(Progress) + Send + Sync> ProgressObserver for F {

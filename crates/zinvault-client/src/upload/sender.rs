@@ -25,6 +25,8 @@ use crate::wire::{ErrorCode, MAX_BUFFERED_FILE_SIZE, MAX_DEAL_OFFSET, UploadOrde
 
 /// After this time an upload goes on with the order that the client has.
 const ORDER_TIMEOUT: Duration = Duration::from_secs(8);
+/// How often an observer learns the progress of a streamed file.
+const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 /// The random nodes that are asked at once for an order that is too old to use.
 const URGENT_ORDER_CALL_COUNT: usize = 3;
 
@@ -223,13 +225,18 @@ impl Sender {
             if pass.is_finished() {
                 return;
             }
+            let observer = request.observer.as_ref().filter(|_| bytes.is_none());
+            let timeout =
+                clock::measure_until(pass.poll_timeout()).min(observer.map_or(Duration::MAX, |_| REPORT_INTERVAL));
             let completion = tokio::select! {
                 Some(completion) = requests.next() => completion.ok(),
-                () = tokio::time::sleep(clock::measure_until(pass.poll_timeout())) => None,
+                () = tokio::time::sleep(timeout) => None,
             };
             transfers
                 .iter()
                 .for_each(|(target, (transfer, _))| pass.handle_progress(target, transfer.get_sent_length()));
+            let sent_lengths = transfers.values().map(|(transfer, _)| transfer.get_sent_length());
+            observer.zip(sent_lengths.max()).into_iter().for_each(|(it, length)| it.report_sent_length(length));
             if let Some((target, result)) = completion {
                 pass.handle_result(&mut self.lock_context(), &target, result);
             }

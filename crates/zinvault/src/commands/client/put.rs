@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use indicatif::{ProgressBar, ProgressStyle};
+use indicatif::{DecimalBytes, HumanDuration, ProgressBar, ProgressStyle};
 use serde_json::json;
 use zinvault_archive::{Archive, ArchivePath, FileReport, PutCounts, PutOptions, PutProgress, Quote};
 
@@ -112,23 +112,47 @@ async fn show_progress(progress: &PutProgress, bar: &ProgressBar) -> std::conver
     loop {
         tokio::time::sleep(PROGRESS_INTERVAL).await;
         let counts = progress.get_counts();
-        bar.set_length(counts.file_count);
-        bar.set_position(counts.saved_count + counts.failed_count);
-        bar.set_message(format_counts(&counts));
+        bar.set_length(counts.byte_count);
+        bar.set_position(counts.sent_byte_count);
+        let text = format_counts(&counts, bar.per_sec());
         if bar.is_hidden() && counts != shown_counts {
-            tracing::info!("{}", format_counts(&counts));
+            tracing::info!("{text}");
         }
+        bar.set_message(text);
         shown_counts = counts;
     }
 }
 
-fn format_counts(counts: &PutCounts) -> String {
+fn format_counts(counts: &PutCounts, bytes_per_second: f64) -> String {
     let mut text = format!("{}/{} saved", counts.saved_count, counts.file_count);
     if counts.failed_count > 0 {
         let _ = write!(text, ", {} failed", counts.failed_count);
+    }
+    let _ = write!(text, ", {} of {}", DecimalBytes(counts.sent_byte_count), DecimalBytes(counts.byte_count));
+    let remaining_bytes = counts.byte_count.saturating_sub(counts.sent_byte_count);
+    if remaining_bytes > 0
+        && bytes_per_second >= 1.0
+        && let Ok(remaining_time) = Duration::try_from_secs_f64(remaining_bytes as f64 / bytes_per_second)
+    {
+        let _ = write!(text, " at {}/s, {} left", DecimalBytes(bytes_per_second as u64), HumanDuration(remaining_time));
     }
     for (stage, count) in counts.counts_by_stage.iter().rev() {
         let _ = write!(text, ", {count} {stage}");
     }
     text + if counts.is_publishing_catalog { ", publishing the catalog" } else { "" }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rate_and_remaining_time_are_shown_only_while_bytes_move() {
+        let counts =
+            PutCounts { file_count: 3, byte_count: 72_000_000, sent_byte_count: 12_000_000, ..Default::default() };
+        assert_eq!(format_counts(&counts, 2e6), "0/3 saved, 12.00 MB of 72.00 MB at 2.00 MB/s, 30 seconds left");
+        for rate in [0.0, f64::NAN] {
+            assert_eq!(format_counts(&counts, rate), "0/3 saved, 12.00 MB of 72.00 MB");
+        }
+    }
 }
