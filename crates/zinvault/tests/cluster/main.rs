@@ -36,6 +36,7 @@ mod round_trip;
 mod sites;
 mod slow_uplink;
 mod standbys;
+mod subscriptions;
 mod unrecorded;
 mod upgrade;
 mod upload_path;
