@@ -17,6 +17,7 @@
 
 mod context;
 mod health;
+mod liveness;
 mod pass;
 mod router;
 mod upload;

@@ -7,6 +7,7 @@ use zinvault_ledger::deal::Deal;
 use zinvault_ledger::ids::OperatorId;
 use zinvault_wire::{ErrorCode, MAX_BUFFERED_FILE_SIZE, RetryScope, WireError};
 
+use crate::liveness::{Liveness, LivenessStep};
 use crate::window::{DeliveryMark, compute_rate};
 use crate::{Attempts, Context, Selection, Target, UploadError, compute_quorum};
 
@@ -19,6 +20,8 @@ const MIN_REPLICATION_BYTES_PER_MS: u64 = 4_000;
 /// The bytes that a connection takes from the client before any of them has arrived.
 const SOCKET_BUFFER_BYTES: u64 = 8 << 20;
 const MIN_HEDGE_DELAY_MS: u64 = 1_000;
+/// The other operators whose answers show that the own link works. One of them may be silent too.
+const REFERENCE_OPERATOR_COUNT: usize = 2;
 const MIN_STALL_TIMEOUT_MS: u64 = 8_000;
 /// The least range of the random delay that spreads the uploads which wait for one pause.
 const MIN_JITTER_MS: u64 = 200;
@@ -65,6 +68,15 @@ struct Transfer {
     checked_bytes: u64,
     check_ms: u64,
     is_slow: bool,
+    liveness: Liveness,
+}
+
+impl Transfer {
+    /// No check starts shortly before the hedge delay ends anyway.
+    fn find_liveness_due_ms(&self) -> Option<u64> {
+        let is_useful = |due_ms: &u64| due_ms.saturating_add(MIN_HEDGE_DELAY_MS) < self.check_ms;
+        self.liveness.find_due_ms().filter(|it| is_useful(it) || !matches!(self.liveness, Liveness::Assumed { .. }))
+    }
 }
 
 /// After each input, call [`Self::poll_action`] until it returns `None`, and then check [`Self::is_finished`].
@@ -78,6 +90,7 @@ pub struct SendPass {
     attempts: Attempts,
     transfers: Vec<Transfer>,
     actions: VecDeque<PassAction>,
+    probe_ids: Vec<OperatorId>,
     /// Set before the first request, and while all usable targets are busy.
     wait_end_ms: Option<u64>,
     /// The operators that have refused the deal for a cause that lies in the deal.
@@ -101,6 +114,7 @@ impl SendPass {
             attempts: Attempts { was_released, seed: context.rng.random(), ..Attempts::default() },
             transfers: Vec::new(),
             actions: VecDeque::new(),
+            probe_ids: Vec::new(),
             wait_end_ms: Some(context.window.reserve_start_time(context.now_ms, deal.size, is_bulk)),
             refuser_ids: BTreeSet::new(),
             last_failure: None,
@@ -149,6 +163,7 @@ impl SendPass {
     pub fn poll_action(&mut self, context: &mut Context) -> Option<PassAction> {
         if self.actions.is_empty() && !self.is_finished() {
             self.check_progress(context);
+            self.check_liveness(context);
             self.wait_end_ms.take_if(|end_ms| *end_ms <= context.now_ms);
             if self.wait_end_ms.is_none() && self.transfers.iter().all(|transfer| transfer.is_slow) {
                 self.try_next_target(context);
@@ -157,9 +172,29 @@ impl SendPass {
         self.actions.pop_front()
     }
 
+    /// Takes the operators to send any short request. Call it after [`Self::poll_action`].
+    pub fn take_probes(&mut self) -> Vec<OperatorId> {
+        std::mem::take(&mut self.probe_ids)
+    }
+
+    /// Notes that `operator_id` has answered such a request, even with a refusal.
+    pub fn handle_probe_answer(&mut self, context: &Context, operator_id: &OperatorId) {
+        let (now_ms, response_ms) = (context.now_ms, get_response_timeout_ms(context));
+        for transfer in self.transfers.iter_mut().filter(|transfer| transfer.liveness != Liveness::Unchecked) {
+            if transfer.target.operator_id == *operator_id {
+                // The probes of a long transfer become rarer.
+                let due_ms = context.add_delay(response_ms.max(now_ms.saturating_sub(transfer.start_ms) / 2));
+                transfer.liveness = Liveness::Assumed { due_ms, sent_bytes: transfer.sent_bytes };
+            } else {
+                transfer.liveness.handle_other_answer(now_ms, response_ms);
+            }
+        }
+    }
+
     /// Returns the time of the next timeout.
     pub fn poll_timeout(&self) -> u64 {
-        self.transfers.iter().map(|transfer| transfer.check_ms).chain(self.wait_end_ms).min().unwrap_or(u64::MAX)
+        let due_times = self.transfers.iter().map(|it| it.find_liveness_due_ms().unwrap_or(u64::MAX).min(it.check_ms));
+        due_times.chain(self.wait_end_ms).min().unwrap_or(u64::MAX)
     }
 
     /// Returns whether to drop the running requests and to call [`crate::Upload::finish_pass`].
@@ -236,6 +271,32 @@ impl SendPass {
         }
     }
 
+    fn check_liveness(&mut self, context: &mut Context) {
+        let (now_ms, response_ms) = (context.now_ms, get_response_timeout_ms(context));
+        for mut transfer in std::mem::take(&mut self.transfers) {
+            let operator_id = transfer.target.operator_id;
+            let is_due = transfer.find_liveness_due_ms().is_some_and(|due_ms| due_ms <= now_ms);
+            match is_due.then(|| transfer.liveness.advance(now_ms, response_ms, transfer.sent_bytes)).flatten() {
+                None => {}
+                Some(LivenessStep::ProbeTarget) => self.probe_ids.push(operator_id),
+                Some(LivenessStep::ProbeOthers) => {
+                    let others = context.router.list_healthy_operators(now_ms).filter(|id| *id != operator_id);
+                    self.probe_ids.extend(others.take(REFERENCE_OPERATOR_COUNT));
+                }
+                Some(LivenessStep::Hedge) => self.mark_slow(context, &mut transfer),
+            }
+            self.transfers.push(transfer);
+        }
+    }
+
+    /// Lets the next target be tried beside `transfer`.
+    fn mark_slow(&mut self, context: &mut Context, transfer: &mut Transfer) {
+        let delay_ms = self.compute_hedge_delay_ms(context, transfer).max(get_stall_timeout_ms(context));
+        (transfer.is_slow, transfer.liveness, self.must_ask) = (true, Liveness::Unchecked, true);
+        transfer.check_ms = context.add_delay(delay_ms);
+        self.record_failure(context, transfer.target);
+    }
+
     /// Marks the overdue transfers as slow, and cancels those that have stayed slow for the stall timeout.
     fn check_progress(&mut self, context: &mut Context) {
         let now_ms = context.now_ms;
@@ -243,14 +304,15 @@ impl SendPass {
             let delay_ms = self.compute_hedge_delay_ms(context, &transfer);
             if std::mem::replace(&mut transfer.checked_bytes, transfer.sent_bytes) < transfer.sent_bytes {
                 transfer.check_ms = context.add_delay(delay_ms);
+                if !transfer.is_slow {
+                    let due_ms = context.add_delay(get_response_timeout_ms(context));
+                    transfer.liveness = Liveness::Assumed { due_ms, sent_bytes: transfer.sent_bytes };
+                }
             } else if transfer.is_slow {
                 self.cancel_request(context, &transfer);
                 continue;
             } else if transfer.is_asking || context.window.permit_hedge(now_ms, transfer.start_ms, delay_ms) {
-                transfer.is_slow = true;
-                transfer.check_ms = context.add_delay(delay_ms.max(get_stall_timeout_ms(context)));
-                self.must_ask = true;
-                self.record_failure(context, transfer.target);
+                self.mark_slow(context, &mut transfer);
             } else {
                 transfer.check_ms = context.add_delay(MIN_HEDGE_DELAY_MS / 2);
             }
@@ -296,7 +358,10 @@ impl SendPass {
         // A buffered file is handed to the connection at once.
         let sent_bytes = if !is_asking && self.deal.size <= MAX_BUFFERED_FILE_SIZE { self.deal.size } else { 0 };
         let (start_ms, checked_bytes) = (context.now_ms, sent_bytes);
-        let transfer = Transfer { target, is_asking, start_ms, sent_bytes, checked_bytes, check_ms: 0, is_slow: false };
+        let due_ms = context.add_delay(get_response_timeout_ms(context));
+        let liveness = if is_asking { Liveness::Unchecked } else { Liveness::Assumed { due_ms, sent_bytes } };
+        let transfer =
+            Transfer { target, is_asking, start_ms, sent_bytes, checked_bytes, check_ms: 0, is_slow: false, liveness };
         let check_ms = context.add_delay(self.compute_hedge_delay_ms(context, &transfer));
         self.transfers.push(Transfer { check_ms, ..transfer });
         self.actions
@@ -307,8 +372,6 @@ impl SendPass {
     ///
     /// For a small file, the times of the recent acknowledgements can shorten that.
     fn compute_hedge_delay_ms(&self, context: &Context, transfer: &Transfer) -> u64 {
-        let response_ms =
-            context.window.get_response_timeout_ms().max(context.time_unit_ms() / 5).max(MIN_HEDGE_DELAY_MS);
         let buffered_bytes = transfer.sent_bytes.min(SOCKET_BUFFER_BYTES);
         let duration_ms = context.now_ms.saturating_sub(transfer.start_ms);
         let own_rate = compute_rate(transfer.sent_bytes.saturating_sub(buffered_bytes), duration_ms);
@@ -316,7 +379,7 @@ impl SendPass {
         let is_sent = transfer.sent_bytes >= self.deal.size;
         let replication_ms = if is_sent { self.deal.size / MIN_REPLICATION_BYTES_PER_MS } else { 0 };
         let transmission_ms = buffered_bytes.saturating_mul(2_000).div_ceil(rate).saturating_add(replication_ms);
-        let max_delay_ms = response_ms.saturating_add(transmission_ms);
+        let max_delay_ms = get_response_timeout_ms(context).saturating_add(transmission_ms);
         let measured_ms =
             context.router.acknowledgement_times.find_timeout_ms(transmission_ms).filter(|_| !self.is_bulk);
         measured_ms.map_or(max_delay_ms, |delay_ms| delay_ms.clamp(MIN_HEDGE_DELAY_MS, max_delay_ms))
@@ -331,4 +394,8 @@ impl SendPass {
 
 fn get_stall_timeout_ms(context: &Context) -> u64 {
     context.time_unit_ms().saturating_mul(3).max(MIN_STALL_TIMEOUT_MS)
+}
+
+fn get_response_timeout_ms(context: &Context) -> u64 {
+    context.window.get_response_timeout_ms().max(context.time_unit_ms() / 5).max(MIN_HEDGE_DELAY_MS)
 }

@@ -111,6 +111,12 @@ impl Router {
         self.operator_ids.len()
     }
 
+    /// Lists the entry holders that have not failed recently.
+    pub(crate) fn list_healthy_operators(&self, now_ms: u64) -> impl Iterator<Item = OperatorId> {
+        let targets = self.volumes.iter().filter(|volume| volume.role != VolumeRole::Skipped).map(Target::from);
+        targets.filter(move |target| !self.get_record(target).health.is_backing_off(now_ms)).map(|it| it.operator_id)
+    }
+
     /// Replaces the order, which is empty on a network whose operators all have open volumes.
     pub fn set_volumes(&mut self, mut volumes: Vec<UploadVolume>) {
         volumes.truncate(MAX_OPEN_VOLUMES);

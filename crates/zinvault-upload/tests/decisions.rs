@@ -300,3 +300,43 @@ fn an_incomplete_lookup_sends_nothing() {
         assert!(matches!(step, Step::BackOff { .. }));
     }
 }
+
+/// Returns when a transfer of `size` bytes is hedged, if the operators for which `answers_probe` holds answer in 200 ms.
+fn measure_hedge_delay_ms(fixture: &mut Fixture, size: u64, answers_probe: impl Fn(bool) -> bool) -> u64 {
+    fixture.upload = Fixture::new(size).upload;
+    let (mut pass, start_ms) = (fixture.start_pass(), fixture.context.now_ms);
+    let [PassAction::StartTransfer(target)] = fixture.take_actions(&mut pass)[..] else { panic!("no transfer starts") };
+    while fixture.take_actions(&mut pass).is_empty() {
+        let answer_ids =
+            Vec::from_iter(pass.take_probes().into_iter().filter(|id| answers_probe(*id == target.operator_id)));
+        fixture.context.now_ms = if answer_ids.is_empty() { pass.poll_timeout() } else { fixture.context.now_ms + 200 };
+        answer_ids.iter().for_each(|operator_id| pass.handle_probe_answer(&fixture.context, operator_id));
+    }
+    fixture.context.now_ms - start_ms
+}
+
+#[test]
+fn large_transfer_is_hedged_early_only_if_its_target_alone_is_silent() {
+    let measure_delay_ms =
+        |answers_probe: fn(bool) -> bool| measure_hedge_delay_ms(&mut Fixture::with_order(1), 2_000_000, answers_probe);
+    assert_eq!(measure_delay_ms(|is_target| !is_target), 4_400);
+    assert!(measure_delay_ms(|_| true) > 40_000 && measure_delay_ms(|_| false) > 40_000);
+}
+
+#[test]
+fn hedge_delay_follows_the_recent_acknowledgements() {
+    let delays_ms = [0, 300, 700].map(|duration_ms| {
+        let mut fixture = Fixture::with_order(1);
+        for _ in 0..if duration_ms > 0 { 20 } else { 0 } {
+            fixture.upload = Fixture::new(1).upload;
+            let mut pass = fixture.start_pass();
+            let [PassAction::StartTransfer(target)] = fixture.take_actions(&mut pass)[..] else {
+                panic!("no transfer starts")
+            };
+            fixture.context.now_ms += duration_ms;
+            pass.handle_result(&mut fixture.context, &target, Ok(()));
+        }
+        measure_hedge_delay_ms(&mut fixture, 1, |_| true) / 100 * 100
+    });
+    assert_eq!(delays_ms, [2_000, 1_000, 1_400]);
+}

@@ -11,6 +11,7 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
+use zinvault_ledger::ids::OperatorId;
 use zinvault_upload::{
     Context, MAX_ORDER_AGE_MS, ORDER_REFRESH_AGE_MS, PassAction, SendPass, Slot, Target, Upload, UploadError,
 };
@@ -183,6 +184,13 @@ impl Sender {
         pass
     }
 
+    /// Returns `operator_id` if that operator answers a short request.
+    async fn probe_operator(&self, operator_id: OperatorId) -> Option<OperatorId> {
+        let node = self.light_client.directory.find_operators([&operator_id]).pop()?;
+        matches!(node.send_request(&UploadOrderRequest).await, Ok(_) | Err(CallError::Refused(_)))
+            .then_some(operator_id)
+    }
+
     async fn run_requests(
         &self,
         pass: &mut SendPass,
@@ -192,7 +200,7 @@ impl Sender {
     ) {
         let deal = pass.deal().sign(&self.light_client.network.id(), &request.account.keyring);
         let mut transfers = BTreeMap::<Target, (Arc<Transfer>, AbortHandle)>::new();
-        let mut requests = FuturesUnordered::new();
+        let (mut requests, mut probes) = (FuturesUnordered::new(), FuturesUnordered::new());
         while !pass.is_finished() {
             if requests.is_empty() && self.is_order_older(MAX_ORDER_AGE_MS) {
                 self.refresh_order().await;
@@ -228,7 +236,12 @@ impl Sender {
             let observer = request.observer.as_ref().filter(|_| bytes.is_none());
             let timeout =
                 clock::measure_until(pass.poll_timeout()).min(observer.map_or(Duration::MAX, |_| REPORT_INTERVAL));
+            probes.extend(pass.take_probes().into_iter().map(|operator_id| self.probe_operator(operator_id).boxed()));
             let completion = tokio::select! {
+                Some(answer) = probes.next() => {
+                    answer.inspect(|operator_id| pass.handle_probe_answer(&self.lock_context(), operator_id));
+                    None
+                }
                 Some(completion) = requests.next() => completion.ok(),
                 () = tokio::time::sleep(timeout) => None,
             };

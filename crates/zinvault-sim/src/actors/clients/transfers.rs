@@ -24,6 +24,8 @@ pub(super) enum TransferStage {
     Answered(u64),
     AtRelay(Result<(), WireError>),
     AtClient(Result<(), TransferError>),
+    /// The request was a probe, and its answer has reached the client.
+    ProbeAnswered,
 }
 
 impl Clients {
@@ -56,6 +58,19 @@ impl Clients {
             let delay_ms = link_delay_ms + world.receive_client_bytes(node, byte_count);
             let transfer = Transfer { target, link_delay_ms, is_asking, relay: None };
             self.schedule_task(world, delay_ms, index, Task::Transfer(transfer, TransferStage::AtOperator));
+        }
+        for operator_id in pass.take_probes() {
+            let node = &world.nodes[world.get_operator_index(&operator_id)];
+            if node.is_running() && !node.is_paused() {
+                let (target, link_delay_ms) = (Target { operator_id, volume_id: None }, draw_client_delay_ms(world));
+                let transfer = Transfer { target, link_delay_ms, is_asking: true, relay: None };
+                self.schedule_task(
+                    world,
+                    2 * link_delay_ms,
+                    index,
+                    Task::Transfer(transfer, TransferStage::ProbeAnswered),
+                );
+            }
         }
         let upload = self.uploads.get_mut(&index).expect("it was found above");
         if pass.is_finished() {
@@ -102,6 +117,10 @@ impl Clients {
                 let relay = transfer.relay.take().map(|relay| relay.0).unwrap_or_default();
                 world.call_holder(first_node, |holder, now_ms| holder.access_ingest(now_ms).finish_relay(relay));
                 Ok(())
+            }
+            TransferStage::ProbeAnswered => {
+                pass.handle_probe_answer(self.gateways.get_context(upload.gateway_index), &operator_id);
+                return self.advance_pass(world, index);
             }
             TransferStage::AtClient(result) => {
                 tracing::debug!("{} node {first_node} answers upload {index}: {result:?}", world.format_time());
