@@ -106,6 +106,16 @@ fn parse_fields(fields: &HeaderMap) -> Result<Vec<StatedDigest>, WireError> {
     Ok(digests)
 }
 
+/// Any trailer but a digest comes too late to be honoured, and might ask for something like privacy.
+fn parse_trailers(trailers: &HeaderMap) -> Result<Vec<StatedDigest>, WireError> {
+    match trailers.keys().find(|name| !is_digest_field(name.as_str())) {
+        Some(name) => {
+            Err(build_refusal(format!("the trailer {name} is not supported; only a digest may follow the body")))
+        }
+        None => parse_fields(trailers),
+    }
+}
+
 /// The checks that are due at the end of a body.
 struct DigestChecks {
     stated_digests: Vec<StatedDigest>,
@@ -172,7 +182,7 @@ impl HttpBody for CheckedBody {
         if let Some(bytes) = frame.data_ref() {
             checks.hashers.values_mut().for_each(|hasher| hasher.update(bytes));
         } else if let Some(trailers) = frame.trailers_ref() {
-            checks.stated_digests.extend(parse_fields(trailers).map_err(axum::Error::new)?);
+            checks.stated_digests.extend(parse_trailers(trailers).map_err(axum::Error::new)?);
         }
         Poll::Ready(Some(Ok(frame)))
     }

@@ -121,6 +121,9 @@ async fn fields_that_cannot_be_honoured_are_refused_in_headers_and_trailers() {
     let trailer = format!("content-digest: sha-256=:{SHA256}:\r\n");
     expect_status(address, 1, &build_request("content-encoding: identity\r\n", &trailer), 200).await;
     expect_status(address, 1, &build_request("trailer: content-digest\r\n", ""), 400).await;
+    for header in ["trailer: x-private\r\n", ""] {
+        expect_status(address, 1, &build_request(header, "x-private: true\r\n"), 400).await;
+    }
     for field in [
         "Content-Type: Multipart/Form-Data; boundary=x\r\n",
         "Content-Encoding: identity, gzip\r\n",
