@@ -99,6 +99,12 @@ impl Message {
         codec::encode(self)
     }
 
+    /// Returns the bytes with which every encoded [`MeshMessage::Flood`] starts, and no other message.
+    pub fn encode_flood_prefix() -> Vec<u8> {
+        // The format version, and the tags of the two variants.
+        Self::Mesh(MeshMessage::Flood(Arc::default())).encode()[..3].to_vec()
+    }
+
     /// Decodes the output of [`Message::encode`].
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         codec::decode(bytes, MAX_MESSAGE_LENGTH)

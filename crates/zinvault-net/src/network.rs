@@ -3,8 +3,8 @@
 use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::num::NonZeroU64;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -67,6 +67,8 @@ pub(crate) struct Shared {
     pub faults: Option<Arc<FaultInjector>>,
     pub data_context: DataContext,
     direct_inbox: Inbox<InboundMessage>,
+    deferred_prefix: OnceLock<Vec<u8>>,
+    deferred_inbox: Inbox<InboundMessage>,
     gossip_inboxes: [Inbox<InboundMessage>; Topic::ALL.len()],
     request_inboxes: [Inbox<(InboundRequest, OwnedSemaphorePermit)>; Protocol::ALL.len()],
 }
@@ -85,7 +87,9 @@ impl Shared {
     /// Queues a message of `topic`, or a direct message if that is `None`.
     pub fn deliver_message(&self, topic: Option<Topic>, message: InboundMessage) {
         self.statistics.received_message_count.fetch_add(1, Ordering::Relaxed);
-        let inbox = topic.map_or(&self.direct_inbox, |topic| &self.gossip_inboxes[topic as usize]);
+        let is_deferred = self.deferred_prefix.get().is_some_and(|prefix| message.body.starts_with(prefix));
+        let direct_inbox = if is_deferred { &self.deferred_inbox } else { &self.direct_inbox };
+        let inbox = topic.map_or(direct_inbox, |topic| &self.gossip_inboxes[topic as usize]);
         if !inbox.push(message.peer, message.body.len(), message) {
             self.count_dropped_inbound();
         }
@@ -160,6 +164,8 @@ impl Network {
             faults: config.faults.clone().map(FaultInjector::start),
             data_context: DataContext::new(noise.clone(), &config.network_id, data_handle, config.max_connection_count),
             direct_inbox: Inbox::default(),
+            deferred_prefix: OnceLock::new(),
+            deferred_inbox: Inbox::default(),
             gossip_inboxes: Default::default(),
             request_inboxes: Default::default(),
         });
@@ -239,6 +245,17 @@ impl Network {
     /// Waits for the next direct message. Cancellation loses nothing.
     pub async fn next_direct_message(&self) -> InboundMessage {
         self.shared.direct_inbox.pop().await
+    }
+
+    /// Queues the direct messages that start with `prefix` for [`Self::next_deferred_message`], so that they do not
+    /// wake the reader of the others. Only the first call counts.
+    pub fn defer_direct_messages(&self, prefix: Vec<u8>) {
+        self.shared.deferred_prefix.get_or_init(|| prefix);
+    }
+
+    /// Waits for the next deferred direct message. Cancellation loses nothing.
+    pub async fn next_deferred_message(&self) -> InboundMessage {
+        self.shared.deferred_inbox.pop().await
     }
 
     /// Waits for the next request of `protocol`. Several tasks may wait, and cancellation loses nothing.

@@ -207,6 +207,12 @@ impl<B: Backend> Engine<B> {
         [self.finality.poll_timeout(), self.floods.poll_timeout()].into_iter().flatten().fold(self.wake_ms, u64::min)
     }
 
+    /// Returns the time before which a [`crate::MeshMessage::Flood`] is only queued, unless a block needs it. The host
+    /// may keep floods until then, but passes them in before any later direct message.
+    pub fn get_next_exchange_ms(&self) -> u64 {
+        self.floods.next_exchange_ms
+    }
+
     /// Takes the next action.
     pub fn poll_action(&mut self) -> Option<Action> {
         self.actions.pop_front()

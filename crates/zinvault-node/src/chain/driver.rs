@@ -69,9 +69,11 @@ impl Driver {
                 self.report_peer_changes(self.clock.read_ms());
             }
             self.flush_output().await;
-            let timeout = Duration::from_millis(self.engine.poll_timeout().saturating_sub(self.clock.read_ms()));
-            let deadline = peer_poll_time.min(Instant::now() + timeout);
-            let Some(turn) = shutdown.run_until_cancelled(self.inputs.take_turn(deadline.into())).await else { break };
+            let (now, now_ms) = (Instant::now(), self.clock.read_ms());
+            let to_instant = |time_ms: u64| now + Duration::from_millis(time_ms.saturating_sub(now_ms));
+            let deadline = peer_poll_time.min(to_instant(self.engine.poll_timeout()));
+            let turn = self.inputs.take_turn(deadline.into(), to_instant(self.engine.get_next_exchange_ms()).into());
+            let Some(turn) = shutdown.run_until_cancelled(turn).await else { break };
             let started_at = Instant::now();
             self.handle_turn(turn).await;
             self.input_seconds.observe(started_at.elapsed().as_secs_f64());
@@ -81,13 +83,18 @@ impl Driver {
 
     async fn handle_turn(&mut self, turn: Turn) {
         let now_ms = self.clock.read_ms();
-        let waits_ms = turn.messages.iter().map(|(_, it)| (it.peer, it.received_at.elapsed().as_millis() as u64));
+        let measure_wait = |message: &InboundMessage| (message.peer, message.received_at.elapsed().as_millis() as u64);
+        let overdue_ms = now_ms.saturating_sub(self.engine.get_next_exchange_ms());
+        let flood_waits_ms =
+            turn.floods.iter().map(measure_wait).map(|(peer, wait_ms)| (peer, wait_ms.min(overdue_ms)));
+        let waits_ms = turn.messages.iter().map(|(_, message)| measure_wait(message)).chain(flood_waits_ms);
         let wait_ms = self.engine.combine_message_waits(now_ms, waits_ms);
         self.queue_seconds.observe(Duration::from_millis(wait_ms).as_secs_f64());
         self.engine.record_queue_delay(now_ms, wait_ms);
         if let Some(offset_ms) = self.clock.poll_unix_offset() {
             self.engine.set_unix_offset(offset_ms);
         }
+        turn.floods.into_iter().for_each(|flood| self.handle_message(self.clock.read_ms(), None, flood));
         let mut batch_messages = Vec::new();
         for (topic, message) in turn.messages {
             match topic {

@@ -8,6 +8,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
+use zinvault_consensus::Message;
 use zinvault_net::{InboundMessage, Network, Topic};
 
 use crate::chain_handle::LocalInput;
@@ -27,6 +28,8 @@ const GROUPED_SOURCES: [Option<Topic>; 2] = [Some(Topic::Votes), Some(Topic::Bat
 #[derive(Default)]
 pub(super) struct Turn {
     pub local_inputs: Vec<LocalInput>,
+    /// The floods of the near mesh. They precede `messages`, whose blocks may need their batches.
+    pub floods: Vec<InboundMessage>,
     /// Each with its topic, unless it is a direct message.
     pub messages: Vec<(Option<Topic>, InboundMessage)>,
 }
@@ -41,6 +44,7 @@ pub(super) struct InputQueues {
 
 impl InputQueues {
     pub fn new(network: Network, local_inputs: mpsc::Receiver<LocalInput>, time_unit: Duration) -> Self {
+        network.defer_direct_messages(Message::encode_flood_prefix());
         Self {
             network,
             local_inputs,
@@ -49,10 +53,13 @@ impl InputQueues {
         }
     }
 
-    /// Waits for an input, but not beyond `deadline`, and takes all that are ready.
-    pub async fn take_turn(&mut self, deadline: Instant) -> Turn {
+    /// Waits for an input, but not beyond `deadline`, and takes all that are ready. A flood ends the wait only from
+    /// `exchange_time` on.
+    pub async fn take_turn(&mut self, deadline: Instant, exchange_time: Instant) -> Turn {
         let (mut turn, network) = (Turn::default(), &self.network);
-        let is_group_due = self.next_group_time <= Instant::now();
+        let (now, due_times) = (Instant::now(), [self.next_group_time, exchange_time]);
+        let [is_group_due, is_exchange_due] = due_times.map(|time| time <= now);
+        let wake_time = due_times.into_iter().filter(|&time| time > now).fold(deadline, Instant::min);
         let receive = async |topic| match topic {
             Some(topic) => (Some(topic), network.next_gossip(topic).await),
             None => (None, network.next_direct_message().await),
@@ -65,7 +72,8 @@ impl InputQueues {
             message = receive(URGENT_SOURCES[2]) => turn.messages.push(message),
             message = receive(GROUPED_SOURCES[0]), if is_group_due => turn.messages.push(message),
             message = receive(GROUPED_SOURCES[1]), if is_group_due => turn.messages.push(message),
-            () = sleep_until(if is_group_due { deadline } else { deadline.min(self.next_group_time) }) => {}
+            flood = network.next_deferred_message(), if is_exchange_due => turn.floods.push(flood),
+            () = sleep_until(wake_time) => {}
         }
         turn.local_inputs.extend(std::iter::from_fn(|| self.local_inputs.try_recv().ok()).take(MAX_GROUP_LENGTH));
         // Returns whether the queue is empty afterwards.
@@ -87,6 +95,15 @@ impl InputQueues {
             && turn.messages.iter().any(|(source, _)| GROUPED_SOURCES.contains(source))
         {
             self.next_group_time = Instant::now() + self.group_interval;
+        }
+        let floods = std::iter::from_fn(|| network.next_deferred_message().now_or_never());
+        let mut byte_count = 0;
+        for flood in floods.take(MAX_GROUP_LENGTH) {
+            byte_count += flood.body.len();
+            turn.floods.push(flood);
+            if byte_count >= TARGET_GROUP_BYTES {
+                break;
+            }
         }
         turn
     }
