@@ -17,6 +17,7 @@ the engine of fe01e26 (`latency --blocks 9 --max-delay-ms 2000`, one seed each):
 | --- | --- | --- | --- | --- |
 | 1,000, real | clients within 200 ms | 91 to 98 s, 124 to 146 s | 5.4 to 8.5 s | |
 | 1,000 | none, so clients are up to 2 s away | 116 s, 147 s | 5.2 s | |
+| 1,000 | `--client-delay-ms 200 --initial-window-kib 256` | 97 s, 119 s | 5.4 s | 1.14 |
 | 150 | `--client-delay-ms 200` | 61 s, 76 s | 4.1 s | 0.92 |
 | 150 | the same, and `--initial-window-kib 256` | 82 s, 140 s | 4.5 s | 1.20 |
 | 100 | `--client-delay-ms 200` | 43 s, 57 s | 3.1 s | 0.82 |

@@ -81,8 +81,13 @@ impl QueueDelay {
         (self.average_us, self.sample_ms) = (sum_us / (SMOOTHING_MS + weight), now_ms);
     }
 
+    /// Returns the average without the rounding of [`Self::get_average_ms`].
+    pub fn get_exact_average_ms(&self) -> u64 {
+        self.average_us / 1_000
+    }
+
     pub fn get_average_ms(&self) -> u64 {
-        self.average_us / 1_000 / RESOLUTION_MS * RESOLUTION_MS
+        self.get_exact_average_ms() / RESOLUTION_MS * RESOLUTION_MS
     }
 }
 

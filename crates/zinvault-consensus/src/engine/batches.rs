@@ -19,6 +19,9 @@ use crate::message::{Message, MessageError, Verdict};
 const RESEND_PEER_COUNT: usize = 2;
 /// The most bytes of its own batches that the node repeats after one block.
 const MAX_RESEND_BYTES: usize = 1 << 20;
+/// A batch is checked on arrival once its signer has this many waiting and retired bytes, so that replayed batches
+/// cannot displace the signer's new ones.
+const MAX_UNCHECKED_QUOTA_BYTES: usize = 256 << 10;
 /// How long a retired batch is kept: twice as long as another node pools a batch that does not apply yet.
 const RETIREMENT_TIME_UNITS: u64 = 24;
 
@@ -129,7 +132,14 @@ impl<B: Backend> Engine<B> {
         self.offer_batch(batch);
         let state = self.tip_node().state();
         let Some(quota) = Quota::find_for_batch(state, batch.batch()) else { return Ok(Verdict::Ignore) };
-        let result = self.chain.backend.check_batch(state, batch);
+        // Deals and seals are relayed whatever the result, and are nearly always in a block before the pool checks them.
+        let is_check_deferred = is_new
+            && !state.is_idle()
+            && matches!(batch.batch(), Batch::Deals(_) | Batch::Seals(_))
+            && batch.batch().is_in_version(state.protocol_version())
+            && !self.pool.is_final(&batch.hash())
+            && self.pool.count_quota_bytes(quota) + batch.encoded_length() <= MAX_UNCHECKED_QUOTA_BYTES;
+        let result = if is_check_deferred { Ok(()) } else { self.chain.backend.check_batch(state, batch) };
         let is_applicable = result.is_ok();
         if let Err(error) = result {
             match error.classify_rejection() {

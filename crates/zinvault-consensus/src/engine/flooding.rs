@@ -75,7 +75,9 @@ impl<B: Backend> Engine<B> {
     pub(super) fn exchange_floods(&mut self) {
         let (min_interval_ms, max_interval_ms) = EXCHANGE_INTERVALS_MS;
         let interval_ms = (self.get_pace().link_delay_ms / 10).clamp(min_interval_ms, max_interval_ms);
-        self.floods.next_exchange_ms = self.now_ms + interval_ms + self.chain.queue_delay.get_average_ms() / 2;
+        // A node that lags merges for longer, and so has fewer messages to send.
+        let lag_ms = self.chain.queue_delay.get_exact_average_ms().min(self.get_pace().lottery_mean_ms) / 2;
+        self.floods.next_exchange_ms = self.now_ms + interval_ms + lag_ms;
         let inbound = self.floods.take_inbound();
         let mut offenses = self.admit_flooded_batches(&inbound);
         offenses.extend(self.import_flooded_votes(&inbound));

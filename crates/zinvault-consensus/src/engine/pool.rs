@@ -173,6 +173,11 @@ impl Pool {
         self.retired.remove_before(min_time_ms);
     }
 
+    /// Counts the bytes of the waiting and the retired batches of `quota`.
+    pub fn count_quota_bytes(&self, quota: Quota) -> usize {
+        self.bytes_by_quota.get(&quota).unwrap_or(&0) + self.retired.count_quota_bytes(quota)
+    }
+
     pub fn get_usage(&self) -> PoolUsage {
         PoolUsage { batch_count: self.waiting.len(), byte_count: self.bytes_by_section.iter().sum() }
     }

@@ -50,6 +50,10 @@ impl RetiredBatches {
         self.entries.get(hash)
     }
 
+    pub fn count_quota_bytes(&self, quota: Quota) -> usize {
+        self.bytes_by_quota.get(&quota).copied().unwrap_or(0)
+    }
+
     /// Keeps `entry` unless that exceeds a limit, and returns whether it is kept.
     pub fn insert_batch(&mut self, now_ms: u64, entry: RetiredBatch, retirement: Retirement) -> bool {
         let (hash, byte_count) = (entry.batch.hash(), entry.count_bytes());
@@ -57,7 +61,7 @@ impl RetiredBatches {
             return true;
         }
         let divisor = if retirement == Retirement::NeverPooled { 2 } else { 1 };
-        let quota_bytes = self.bytes_by_quota.get(&entry.quota).unwrap_or(&0) + byte_count;
+        let quota_bytes = self.count_quota_bytes(entry.quota) + byte_count;
         if self.total_bytes + byte_count > MAX_TOTAL_BYTES / divisor || quota_bytes > MAX_QUOTA_BYTES / divisor {
             return false;
         }
