@@ -32,8 +32,8 @@ impl<B: Backend> Engine<B> {
         self.mesh_links.next_round_ms = self.now_ms + interval_ms;
         self.poll_deadline(self.mesh_links.next_round_ms);
         let messages = if self.chain.is_synced && self.is_mesh_useful() {
-            let mut neighbors = self.list_grid_peers();
-            neighbors.extend(self.peers.by_id.keys());
+            let grid_peers = self.list_grid_peers();
+            let mut neighbors = Vec::from_iter(grid_peers.iter().chain(self.peers.by_id.keys()).copied());
             neighbors.sort_unstable();
             neighbors.dedup();
             let is_voter = self.peers.voter_weights.own_weight > 0;
@@ -46,6 +46,7 @@ impl<B: Backend> Engine<B> {
                 scores_links: is_voter && !is_single_row && self.chain.queue_delay.get_average_ms() == 0,
                 needs_extra_links: self.mesh_health.needs_fallback(self.now_ms),
                 neighbors: &neighbors,
+                grid_peers: &grid_peers,
                 weights: &self.peers.voter_weights.by_peer,
             })
         } else {

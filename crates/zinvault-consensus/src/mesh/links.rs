@@ -46,6 +46,7 @@ pub(crate) struct RoundContext<'a> {
     pub needs_extra_links: bool,
     /// The connected peers and the grid neighbors, sorted.
     pub neighbors: &'a [PeerId],
+    pub grid_peers: &'a [PeerId],
     /// The other voters.
     pub weights: &'a BTreeMap<PeerId, u64>,
 }
@@ -135,7 +136,7 @@ impl MeshLinks {
         let is_silent = |it: &&mut Measurement| it.is_silent_since(now_ms.saturating_sub(context.timeout_ms));
         self.probe.measurements.values_mut().filter(is_silent).for_each(|it| it.support = Support::Unknown);
         let sample_length = if is_voter { VOTER_SAMPLE_LENGTH } else { OBSERVER_SAMPLE_LENGTH };
-        let mut targets = self.probe.select_targets(neighbors, weights, sample_length);
+        let mut targets = self.probe.select_targets(context, sample_length);
         self.has_legacy_neighbor = neighbors.iter().any(|peer| self.probe.get_support(peer) == Support::Legacy);
         self.exclude_idle_link(context);
         let mut previous = std::mem::take(&mut self.chosen);

@@ -9,13 +9,16 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use zinvault_seal::Hash;
 
+use super::links::RoundContext;
 use crate::action::PeerId;
 
 const NONCE_MARKER: u64 = u64::from_be_bytes(*b"mesh\0\0\0\0");
 /// The most neighbors that one round probes for the first time, or again after no answer.
 const NEW_NEIGHBORS_PER_ROUND: usize = 48;
-/// The neighbors with the oldest measurements that one round measures again.
-const REFRESHED_NEIGHBORS_PER_ROUND: usize = 2;
+/// The oldest measurements that one round repeats among the nearest voters, and among the grid and legacy neighbors.
+/// No other is repeated, because a probe would keep an unneeded connection open.
+const REFRESHES_PER_ROUND: usize = 2;
+const REFRESHED_NEAREST_COUNT: usize = 12;
 /// The voters that one round draws until the sample has its size. Each may cost a handshake.
 const DRAWS_PER_ROUND: usize = 16;
 /// The rounds between two later draws, and between two probes of a neighbor that does not answer.
@@ -75,29 +78,33 @@ impl PeerProbe {
         Self { measurements: BTreeMap::new(), random: ChaCha8Rng::from_seed(seed.0), round: 0, draw_count: 0 }
     }
 
-    /// Starts a round, and lists the peers to probe in it. `neighbors` is sorted.
-    pub fn select_targets(
-        &mut self,
-        neighbors: &[PeerId],
-        weights: &BTreeMap<PeerId, u64>,
-        sample_length: usize,
-    ) -> Vec<PeerId> {
+    /// Starts a round, and lists the peers to probe in it.
+    pub fn select_targets(&mut self, context: &RoundContext, sample_length: usize) -> Vec<PeerId> {
+        let &RoundContext { neighbors, grid_peers, weights, .. } = context;
         self.round += 1;
         self.remove_unneeded(neighbors, weights);
-        let (mut unknown, mut known) = (Vec::new(), Vec::new());
+        let (mut unknown, mut lasting) = (Vec::new(), Vec::new());
         for &peer in neighbors {
             let measurement = self.measurements.entry(peer).or_default();
             let is_retry_due = measurement.probe_round + RETRY_ROUND_COUNT <= self.round;
-            if measurement.support != Support::Unknown {
-                known.push((measurement.probe_round, peer));
-            } else if measurement.open_probe.is_none() || is_retry_due {
-                unknown.push((measurement.probe_round, peer));
+            match measurement.support {
+                Support::Unknown if measurement.open_probe.is_none() || is_retry_due => unknown.push(peer),
+                Support::Mesh if grid_peers.contains(&peer) => lasting.push(peer),
+                Support::Legacy => lasting.push(peer),
+                Support::Unknown | Support::Mesh => {}
             }
         }
+        let voters =
+            self.measurements.iter().filter(|(peer, it)| weights.contains_key(peer) && it.support == Support::Mesh);
+        let mut nearest = Vec::from_iter(voters.filter_map(|(&peer, it)| Some((it.get_round_trip_ms()?, peer))));
+        nearest.sort_unstable();
+        let nearest = nearest.into_iter().take(REFRESHED_NEAREST_COUNT).map(|(_, peer)| peer).collect();
         let mut targets = Vec::new();
-        for (mut peers, max_count) in [(unknown, NEW_NEIGHBORS_PER_ROUND), (known, REFRESHED_NEIGHBORS_PER_ROUND)] {
-            peers.sort_unstable();
-            targets.extend(peers.into_iter().take(max_count).map(|(_, peer)| peer));
+        for (mut peers, max_count) in
+            [(unknown, NEW_NEIGHBORS_PER_ROUND), (lasting, REFRESHES_PER_ROUND), (nearest, REFRESHES_PER_ROUND)]
+        {
+            peers.sort_by_cached_key(|peer| self.measurements[peer].probe_round);
+            targets.extend(peers.into_iter().take(max_count));
         }
         let is_draw_due = self.round.is_multiple_of(RETRY_ROUND_COUNT);
         let draw_count = if self.draw_count < sample_length { DRAWS_PER_ROUND } else { is_draw_due.into() };

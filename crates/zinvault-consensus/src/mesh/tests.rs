@@ -23,12 +23,20 @@ struct Harness {
     legacy_indices: BTreeSet<u8>,
     silent_indices: BTreeSet<u8>,
     full_indices: BTreeSet<u8>,
+    probed_indices: BTreeSet<u8>,
 }
 
 impl Harness {
     fn new() -> Self {
-        let [legacy_indices, silent_indices, full_indices] = Default::default();
-        Self { links: MeshLinks::new(Hash::ZERO), now_ms: 0, legacy_indices, silent_indices, full_indices }
+        let [legacy_indices, silent_indices, full_indices, probed_indices] = Default::default();
+        Self {
+            links: MeshLinks::new(Hash::ZERO),
+            now_ms: 0,
+            legacy_indices,
+            silent_indices,
+            full_indices,
+            probed_indices,
+        }
     }
 
     /// Returns the indices of the three nearest links afterwards.
@@ -44,9 +52,11 @@ impl Harness {
                 scores_links: true,
                 needs_extra_links: false,
                 neighbors: &Vec::from_iter(weights.keys().copied()),
+                grid_peers: &[],
                 weights: &weights,
             };
             for (peer, message) in self.links.run_round(&context) {
+                self.probed_indices.insert(peer.0[0]);
                 self.answer_message(peer, message);
             }
         }
@@ -120,4 +130,14 @@ fn observers_cannot_take_the_slots_of_voters_and_a_subscription_expires() {
     assert!(harness.links.accept_subscription(2 * INTERVAL_MS, get_peer(100), false));
     harness.run_rounds(4);
     assert_eq!(Vec::from_iter(harness.links.list_observers()), [get_peer(100)]);
+}
+
+#[test]
+fn far_peers_get_no_further_message_so_that_their_connections_can_close() {
+    let mut harness = Harness::new();
+    harness.run_rounds(8);
+    assert_eq!(std::mem::take(&mut harness.probed_indices).len(), usize::from(PEER_COUNT));
+    harness.run_rounds(40);
+    let linked_indices = harness.links.list_voters().map(|peer| peer.0[0]);
+    assert_eq!(harness.probed_indices, (0..12).chain(linked_indices).collect());
 }
