@@ -49,7 +49,8 @@ fn assert_load_swing_replays(uploads_per_minute: Option<u32>) {
     let options =
         ScenarioOptions { nodes: Some(110), blocks: Some(8), uploads_per_minute, ..ScenarioOptions::default() };
     let report = run_seed(Scenario::LoadSwing, 0, &options);
-    assert!(report.violations == 0 && (2.0..3.3).contains(&report.block_interval_mean_s), "{report:#?}");
+    // Voters report about 0.87 s on these links, which sets a mean interval of 1.95 s.
+    assert!(report.violations == 0 && (1.55..2.5).contains(&report.block_interval_mean_s), "{report:#?}");
     assert_eq!(report, run_seed(Scenario::LoadSwing, 0, &options));
 }
 
@@ -90,8 +91,8 @@ fn late_replies_of_45_percent_of_the_weight_hardly_slow_the_blocks() {
         attacker_weight,
         ..Default::default()
     };
-    let report = run_seeds(Scenario::Latency, 0..2, &options, |_| ());
-    assert!(report.violations == 0 && report.block_interval_mean_s < 0.6, "{report:#?}");
+    let report = run_seeds(Scenario::Latency, 0..4, &options, |_| ());
+    assert!(report.violations == 0 && report.block_interval_mean_s < 0.52, "{report:#?}");
 }
 
 #[test]

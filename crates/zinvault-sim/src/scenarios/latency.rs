@@ -91,6 +91,11 @@ pub(super) fn run_latency(seed: u64, options: &ScenarioOptions) -> Metrics {
             simulation.add_actor(DelayLiar::new(coalition, link_delay_ms));
         }
     }
+    if simulation.world.now_ms() < WARM_UP_MS {
+        simulation.run_for(WARM_UP_MS - simulation.world.now_ms());
+        // The first blocks have the slowest pace under any condition.
+        simulation.world.metrics.block_intervals_ms.clear();
+    }
     simulation.run_for(load.compute_duration_ms().saturating_sub(simulation.world.now_ms()));
     check_recovery(&mut simulation);
     simulation.into_metrics()
