@@ -58,8 +58,10 @@ fn double_signing_under_a_third_neither_splits_nor_halts_the_chain() {
 
 #[test]
 fn double_signing_under_a_half_halts_nodes_before_they_disagree() {
-    let options = ScenarioOptions { attacker_weight: Some(0.49), ..ScenarioOptions::default() };
-    let report = run_on_ten_nodes(Scenario::DoubleSigning, 4, options);
+    // Five of eleven can certify with either half of the others, and on these links no detour warns a half in time.
+    let (nodes, blocks, attacker_weight) = (Some(11), Some(40), Some(0.49));
+    let options = ScenarioOptions { nodes, blocks, attacker_weight, min_delay_ms: 2_000, ..ScenarioOptions::default() };
+    let report = run_seeds(Scenario::DoubleSigning, 0..4, &options, |_| ());
     assert!(report.violations == 0 && report.extra_figures["halted_nodes"] > 0.0, "{report:#?}");
 }
 
@@ -72,15 +74,16 @@ fn backdated_chains_after_a_stall_violate_no_promise() {
 
 #[test]
 fn omitted_chunks_reach_a_receipt_only_in_version_1() {
-    let run_version = |version, seed_count| {
+    let run_version = |version, seed| {
         let (strategies, protocol_version) = (vec![HolderStrategy::OmitChunks], Some(version));
-        let options = ScenarioOptions { strategies, protocol_version, ..ScenarioOptions::default() };
-        run_on_ten_nodes(Scenario::DishonestHolders, seed_count, options)
+        let (nodes, blocks) = (Some(10), Some(40));
+        let options = ScenarioOptions { nodes, blocks, strategies, protocol_version, ..ScenarioOptions::default() };
+        run_seeds(Scenario::DishonestHolders, seed..seed + 1, &options, |_| ())
     };
-    // The attack on version 1 does not succeed in every seed.
-    assert!(run_version(1, 6).violated_properties.contains(&Property::Receipt));
+    // The attack on version 1 succeeds in about a third of the seeds.
+    assert!((0..24).any(|seed| run_version(1, seed).violated_properties.contains(&Property::Receipt)));
     for version in 2..=zinvault_ledger::version::PROTOCOL_VERSION {
-        let report = run_version(version, 1);
+        let report = run_version(version, 0);
         assert!(report.violations == 0 && report.extra_figures["mean_faked_replicas"] > 0.0, "{report:#?}");
     }
 }
