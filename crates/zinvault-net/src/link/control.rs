@@ -45,7 +45,7 @@ pub(super) async fn serve_control(link: &Arc<Link>, mut stream: Stream) -> io::R
                     (activity.received_at, activity.peer_heartbeat) = (Instant::now(), heartbeat);
                 }
                 ControlMessage::Ping(nonce) => link.send_control(&ControlMessage::Pong(nonce)),
-                ControlMessage::Pong(nonce) => link.round_trip_meter.lock().record_pong(Instant::now(), nonce),
+                ControlMessage::Pong(nonce) => link.receive_pong(nonce),
                 ControlMessage::DataOffer(offer) => link.receive_data_offer(offer),
             }
         }

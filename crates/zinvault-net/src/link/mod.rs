@@ -108,6 +108,7 @@ impl Link {
             peer,
             peer_id,
             connection_id,
+            round_trip_meter: Mutex::new(RoundTripMeter::new(shared.timing.unresponsive_timeout)),
             shared,
             stream_requests,
             control_outbox: OnceLock::new(),
@@ -116,7 +117,6 @@ impl Link {
             request_servers: Default::default(),
             data: DataChannel::new(dial_address),
             peer_revision: OnceLock::new(),
-            round_trip_meter: Mutex::default(),
             has_inbound_stream: std::array::from_fn(|_| AtomicBool::new(false)),
             activity: Mutex::new(Activity { received_at: now, used_at: now, heartbeat_sent_at: now, peer_heartbeat }),
             closed: CancellationToken::new(),
@@ -194,18 +194,24 @@ impl Link {
         if activity.heartbeat_sent_at.elapsed() >= self.shared.timing.heartbeat_interval.mul_f32(0.9) {
             activity.heartbeat_sent_at = Instant::now();
             self.send_control(&ControlMessage::Heartbeat(Heartbeat { is_receiving, is_needed }));
-            self.send_ping();
+            if self.round_trip_meter.lock().is_ping_due(Instant::now()) {
+                self.send_ping();
+            }
         }
     }
 
-    /// Sends a ping if one is due.
+    /// Sends a ping unless one is unanswered.
     fn send_ping(self: &Arc<Self>) {
-        let interval = self.shared.timing.unresponsive_timeout;
         if self.is_peer_current()
-            && let Some(nonce) = self.round_trip_meter.lock().start_ping(Instant::now(), interval)
+            && let Some(nonce) = self.round_trip_meter.lock().start_ping(Instant::now())
         {
             self.send_control(&ControlMessage::Ping(nonce));
         }
+    }
+
+    fn receive_pong(self: &Arc<Self>, nonce: u64) {
+        let has_queue = self.round_trip_meter.lock().record_pong(Instant::now(), nonce);
+        has_queue.into_iter().for_each(|has_queue| self.adjust_writer_count(has_queue));
     }
 
     pub fn get_round_trip(&self) -> Option<Duration> {

@@ -60,6 +60,8 @@ struct State {
     queue: FairQueue,
     /// The connections that take frames, oldest first.
     connection_ids: Vec<u64>,
+    /// Only the first [`MAX_CONNECTION_COUNT`] less this many connections take frames.
+    paused_count: usize,
     next_connection_id: u64,
     dial_count: usize,
     sent_offer: DataOffer,
@@ -76,6 +78,20 @@ struct State {
 impl State {
     fn get_permitted_count(&self) -> usize {
         self.sent_offer.permitted_count.min(self.peer_offer.permitted_count).into()
+    }
+
+    /// Halves the connections that write while the path has a queue, and adds one otherwise.
+    ///
+    /// On a full link, further connections add little throughput, and together they keep a queue that delays consensus.
+    fn adjust_writer_count(&mut self, has_queue: bool) {
+        let writer_count = MAX_CONNECTION_COUNT - self.paused_count;
+        let writer_count = if has_queue { writer_count / 2 } else { writer_count + 1 };
+        self.paused_count = MAX_CONNECTION_COUNT - writer_count.clamp(1, MAX_CONNECTION_COUNT);
+    }
+
+    /// Returns whether the connection at `index` should take a frame when `backlog_bytes` wait.
+    fn can_write(&self, index: usize, backlog_bytes: usize) -> bool {
+        index < MAX_CONNECTION_COUNT - self.paused_count && backlog_bytes > index * BACKLOG_BYTES_PER_CONNECTION
     }
 
     fn is_usable(&self) -> bool {
@@ -101,7 +117,7 @@ impl DataChannel {
             {
                 let mut state = self.state.lock();
                 let index = state.connection_ids.iter().position(|&other| other == id)?;
-                if state.queue.get_byte_count() > index * BACKLOG_BYTES_PER_CONNECTION {
+                if state.can_write(index, state.queue.get_byte_count()) {
                     return state.queue.pop();
                 }
             }
@@ -142,6 +158,10 @@ impl Link {
         self.update_data_state(|state| state.peer_offer = offer);
     }
 
+    pub(super) fn adjust_writer_count(self: &Arc<Self>, has_queue: bool) {
+        self.update_data_state(|state| state.adjust_writer_count(has_queue));
+    }
+
     pub fn count_data_connections(&self) -> usize {
         self.data.state.lock().connection_ids.len()
     }
@@ -172,6 +192,9 @@ impl Link {
                 state.dial_count += 1;
             }
         }
+        if state.connection_ids.len() > 1 && state.queue.get_byte_count() > BACKLOG_BYTES_PER_CONNECTION {
+            self.send_ping();
+        }
         if !state.is_usable() {
             std::iter::from_fn(|| state.queue.pop()).for_each(|it| drop(it.fallback.send(it.frame)));
         }
@@ -193,5 +216,23 @@ impl Link {
         let is_needed = state.is_pinned || state.queue.get_byte_count() > 0;
         let needed_count = demand_count.min(useful_count + 1).max(is_needed.into());
         DataOffer { token: self.data.token, permitted_count: permitted_count as u8, needed_count: needed_count as u8 }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn writers_follow_the_backlog_and_back_off_to_one_on_a_full_path() {
+        let count_writers =
+            |state: &State, backlog_bytes| (0..20).filter(|&it| state.can_write(it, backlog_bytes)).count();
+        let mut state = State::default();
+        assert_eq!([0, 1, 2 << 20, 3 << 20, 1 << 30].map(|bytes| count_writers(&state, bytes)), [0, 1, 1, 2, 8]);
+        let writer_counts = [false, true, true, true, true, false, false].map(|has_queue| {
+            state.adjust_writer_count(has_queue);
+            count_writers(&state, 1 << 30)
+        });
+        assert_eq!(writer_counts, [8, 4, 2, 1, 1, 2, 3]);
     }
 }
