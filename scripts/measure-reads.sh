@@ -9,6 +9,7 @@
 #   large     one file of 1 GiB, by `get` and through the gateway
 #   slow      `restore` and `get` on downlinks of 1 to 50 Mbit/s
 # ZINVAULT names the program that the network and the client commands run, and BENCH the one with `bench-reads`.
+# All data lies below TMPDIR. With OUTPUT_PARENT, `restore` and `large` also write to that directory.
 # SEED selects the files. The other servers use the ports from PEER_PORT on. Needs jq, curl and nginx.
 set -euo pipefail
 
@@ -25,6 +26,7 @@ run_benchmark() {
 
 # Runs the server in the arguments after `--` while the function $1 runs.
 run_with_server() (
+    command -v "$3" >/dev/null || { echo "$3 is not installed" >&2 && exit 1; }
     "${@:3}" >"$directory/peer.log" 2>&1 &
     trap 'kill $!; wait' EXIT
     curl -s -o /dev/null --retry 60 --retry-delay 1 --retry-connrefused "http://127.0.0.1:$peer_port"
@@ -84,11 +86,15 @@ measure_s3() {
 }
 
 measure_restore() {
-    run_benchmark restore 10000 32000 restore --output-parent "${OUTPUT_PARENT:-$directory}"
+    for parent in "$directory" ${OUTPUT_PARENT:+"$OUTPUT_PARENT"}; do
+        run_benchmark "restore to $(stat -fc %T "$parent")" 10000 32000 restore --output-parent "$parent"
+    done
 }
 
 measure_large() {
-    run_benchmark "get of 1 GiB" 1 1073741824 get --output-parent "${OUTPUT_PARENT:-$directory}"
+    for parent in "$directory" ${OUTPUT_PARENT:+"$OUTPUT_PARENT"}; do
+        run_benchmark "get of 1 GiB to $(stat -fc %T "$parent")" 1 1073741824 get --output-parent "$parent"
+    done
     run_benchmark "gateway read of 1 GiB" 1 1073741824 stream
 }
 

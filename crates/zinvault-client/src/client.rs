@@ -69,7 +69,7 @@ impl Client {
                 sender: Arc::new(Sender::new(light_client.clone())),
                 subscriber,
                 tracker,
-                reads: ReadState::default(),
+                reads: ReadState::spawn(light_client.clone()),
                 next_warning_time: Mutex::new(Instant::now()),
                 light_client,
                 _tasks: tasks,

@@ -3,6 +3,7 @@
 //! The methods of [`Client`] always ask the holders. Only a [`ReadCache`] answers from memory.
 
 mod cache;
+mod locator;
 mod read_ahead;
 mod readability;
 mod source;
@@ -23,7 +24,8 @@ use zinvault_seal::content::count_segments;
 pub use self::cache::{CacheStatistics, ReadCache};
 use self::read_ahead::{MAX_READ_AHEAD_PARTS, Priority, ReadLimits, read_ahead};
 use self::source::{LAST_SEGMENT, SegmentSource, VerifiedPart};
-use crate::transport::{Downlink, TransferTimers};
+use crate::chain::LightClient;
+use crate::transport::{Batcher, Downlink, TransferTimers};
 use crate::wire::{FilePart, SEGMENT_LENGTH};
 use crate::{AccountKey, Client, ClientError};
 
@@ -37,7 +39,8 @@ const MAX_SINGLE_HOLDER_SEGMENTS: u64 = 8;
 /// What all reads of one client share.
 pub(crate) struct ReadState {
     downlink: Arc<Downlink>,
-    timers: TransferTimers,
+    timers: Arc<TransferTimers>,
+    locator: Batcher<FileId, Vec<OperatorId>>,
     read_ahead_permits: Arc<Semaphore>,
     /// A hint.
     holder_ids: Mutex<LruCache<FileId, Box<[OperatorId]>>>,
@@ -45,11 +48,16 @@ pub(crate) struct ReadState {
     earlier_release_times: Mutex<HashMap<OperatorId, Instant>>,
 }
 
-impl Default for ReadState {
-    fn default() -> Self {
+impl ReadState {
+    /// Spawns the batching task.
+    pub fn spawn(light_client: Arc<LightClient>) -> Self {
+        let (downlink, timers) = (Downlink::new(), Arc::<TransferTimers>::default());
         Self {
-            downlink: Downlink::new(),
-            timers: TransferTimers::default(),
+            downlink: downlink.clone(),
+            timers: timers.clone(),
+            locator: Batcher::spawn(move |batch| {
+                locator::locate_files(light_client.clone(), downlink.clone(), timers.clone(), batch)
+            }),
             read_ahead_permits: Arc::new(Semaphore::new(MAX_READ_AHEAD_PARTS)),
             holder_ids: Mutex::new(LruCache::new(MAX_LOCATED_FILES)),
             earlier_release_times: Mutex::default(),
@@ -80,7 +88,7 @@ impl Client {
         file_id: FileId,
         reader: Option<Arc<AccountKey>>,
     ) -> Result<FileReader, ClientError> {
-        self.open_with_priority(file_id, reader, Priority::Immediate, ASSUMED_SEGMENT_LENGTH).await
+        SegmentSource::new(self.clone(), file_id, reader).open_file(Priority::Immediate, ASSUMED_SEGMENT_LENGTH).await
     }
 
     /// Like [`Client::open_file_as`], for one of many files. Its segments wait until the link has room for them.
@@ -91,18 +99,16 @@ impl Client {
         expected_size: u64,
     ) -> Result<FileReader, ClientError> {
         let length = compute_segment_length(expected_size, count_segments(expected_size) - 1);
-        self.open_with_priority(file_id, reader, Priority::Queued, length).await
+        let source = SegmentSource::new(self.clone(), file_id, reader);
+        source.add_holders(&self.light_client.directory.find_operators(&self.reads.locator.run_query(file_id).await?));
+        source.open_file(Priority::Queued, length).await
     }
+}
 
-    async fn open_with_priority(
-        self: &Arc<Self>,
-        file_id: FileId,
-        reader: Option<Arc<AccountKey>>,
-        priority: Priority,
-        expected_length: u64,
-    ) -> Result<FileReader, ClientError> {
-        let reservation = priority.reserve(&self.reads.downlink, expected_length).await;
-        let source = Arc::new(SegmentSource::new(self.clone(), file_id, reader));
+impl SegmentSource<Arc<Client>> {
+    async fn open_file(self, priority: Priority, expected_length: u64) -> Result<FileReader, ClientError> {
+        let reservation = priority.reserve(&self.client.reads.downlink, expected_length).await;
+        let source = Arc::new(self);
         let VerifiedPart { file_size, bytes, .. } = Box::pin(source.fetch_part(LAST_SEGMENT, reservation)).await?;
         Ok(FileReader { source, size: file_size, last_segment: Some(bytes), priority, cache: None })
     }

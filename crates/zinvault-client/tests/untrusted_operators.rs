@@ -81,6 +81,19 @@ async fn files_of_boundary_sizes_read_back_whole_and_by_range() {
 }
 
 #[tokio::test]
+async fn queued_read_needs_no_right_answer_to_its_look_up() {
+    let (network, bytes) = (MockNetwork::start().await, generate_bytes(1, MIB + 1));
+    let file_id = store_bytes(&network.start_client(), &bytes).await;
+    for behavior in [Behavior::Honest, Behavior::Unavailable, Behavior::ListsManyVolumes, Behavior::Syncing] {
+        network.set_behavior(0..OPERATOR_COUNT, behavior);
+        network.set_behavior([HOLDERS.start], Behavior::Syncing);
+        // The expected size only paces the read.
+        let reader = network.start_client().open_queued_file(file_id, None, 0).await.unwrap();
+        assert!(reader.read_to_vec().await.unwrap() == bytes, "{behavior:?}");
+    }
+}
+
+#[tokio::test]
 async fn last_reachable_node_is_asked_to_decode_from_parity() {
     let (network, bytes) = (MockNetwork::start().await, generate_bytes(1, 2 * MIB + 1));
     let client = network.start_client();
