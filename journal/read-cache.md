@@ -1,0 +1,84 @@
+# The gateway's read cache
+
+## Problem
+
+Every read went to a holder, also a `304` or `HEAD`. With links of 0 to 200 ms a gateway served 2,650 reads a second: 1,024 permits divided
+by 0.38 s, with three quarters of its cores idle. For one popular file the holders sent as many bytes as the gateway did.
+
+A cache is easy, since a file id fixes the bytes. The difficulty is what it could hide: a withholding order, an expiry, and a lost file.
+
+## Decision
+
+`ReadCache` is a separate object in front of `Client`. Status, audit, renewal and the read-back of a repeated upload call `Client`, so they
+cannot reach the cache. `Cache-Control: no-cache` gives HTTP clients the same, and the fault runner and the tests send it.
+
+### Orders
+
+| option | verdict |
+| --- | --- |
+| Prove each file's orders on each hit | One round trip for every read. |
+| Keep each file's proof for 2 s | In a Zipf load most files are read less often than that, so the p99 is a round trip. |
+| Copy all orders to the gateway | Needs a new route, and memory that grows with the ledger. |
+| **Keep one proof of the hash of all withheld files** | Chosen. Every `OrderProof` already has that hash. A file that was absent under it stays absent while it is unchanged, so one empty request renews every file. |
+
+The lease counts from the request, not from the response. It is 2 s, or half a time unit if that is less, because that is how long `withhold` waits
+before it returns. After any file is withheld or reinstated, the renewals prove the cached files again, 2,048 at a time. A file with any withheld
+deal is never a hit, even for its owner.
+
+Renewals run only for 15 s after a read. Uploads do not start them: 9,000 gateways that each upload twice a minute would otherwise send
+9,000 requests a second forever.
+
+A proof is as recent as for any other read of the state. If the nearest node and all three followed nodes are cut off together and still report
+that they are synced, they renew the lease with an old state.
+
+### Expiry
+
+A segment did not say when its deal ends. A look-up asks a third of the operators, and a holder's deals take two more requests for each file.
+The new `ReadRequest` returns the expiry with the bytes. It is unproven, but a holder that lies about it could as well serve the expired
+file itself. It is believed for an hour. Holders of earlier releases lack the route, so only uploads are cached from those.
+
+The same request can ask for the last chunk alone, which proves the size with at most 1 KiB and a path. The holder still decodes its last segment for that.
+
+### Shared fetches
+
+A request that joins a running fetch could get an answer from before an order, or a `404` from before its own receipt. It therefore uses that
+fetch only through the cache's rules. If the result is no hit, the waiting requests share the next fetch. A crowd on a file that cannot be cached
+thus waits for up to three fetches, and holders see two at a time at most.
+
+### Eviction
+
+`quick_cache` (CLOCK-Pro) resists scans, and unlike TinyLFU it admits every new entry, which a read after an upload needs. Its default leaves
+new entries 3% of the capacity; here they get 20%.
+
+## Overload
+
+A hit costs about as much CPU as a refusal, so refusing hits gains nothing. They hurt uploads in another way: each of an upload's wake-ups waited
+in the runtime's queue behind every reading connection. Reads now pass a semaphore and one yield, so the crowd waits in the semaphore.
+Gateway on two cores, 12 operators, links of 0 to 200 ms, one run each on a busy machine:
+
+| 9,000 reading connections | receipt p50, p99 without turns | with turns |
+| --- | --- | --- |
+| none | 4.1, 4.9 s | 3.6, 4.6 s |
+| all hits | 7.0, 9.0 s | 4.2, 5.5 s |
+| all misses | 6.4, 7.6 s | 3.8, 4.8 s |
+
+A second runtime for uploads was not tried. It would still share the HTTP server and the connection pools.
+
+Misses keep their 1,024 permits. A fixed limit on the waiting ones would refuse a short burst that is served within a second. So they wait up to
+1 s, and after the first timeout none waits until a second has passed without a refusal.
+
+## S3
+
+One account's reads queued on the mutex of its catalog's refresh, which is held across a round trip every 500 ms. Readers now check the age
+without it, and start the next refresh after 200 ms. The bound of 500 ms stays, so they still wait if a refresh takes over about 250 ms.
+
+| 8 KB on 16 cores, three runs | reads a second |
+| --- | --- |
+| fe01e26 | 8,900 to 9,500 |
+| without the mutex, bypassing the cache | 25,600 to 30,100 |
+| with the cache | 64,600 to 80,000 |
+
+## What stands in the way
+
+A hit of 32 KB takes about 45 µs of CPU: 48% kernel, 21% libc (mostly `malloc`), and 31% hyper, axum and this code. The cache's own look-ups are 2%.
+nginx uses `sendfile`, and allocates almost nothing. Another allocator would change how nodes return memory, and was not tried.
