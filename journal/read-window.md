@@ -31,11 +31,15 @@ A horizon of at most 5 s used 82% of a simulated 1 Mbit/s link with a round trip
 
 A transfer is repeated once nothing has arrived for its node's round trip, twice that on a new connection, plus a margin and the link's queue.
 Progress alone would let a holder that trickles stall a read for two minutes, and one transfer cannot tell a slow holder from a slow link. So a slow
-transfer gets a *trial* of another holder, at once if it has under an eighth of its share, and otherwise once in 15 s for the whole client.
+transfer gets a *trial* of another holder, at once if it has under an eighth of its share, and otherwise once in 30 s for the whole client.
 Of two arriving bodies, the one that would end later is cancelled.
 
 A wrong first version spared every node's second transfer from cancellation, so that a liar could not cancel honest ones forever. A trial of a node that
 had lost earlier then ran to its end, and a simulated slow link received 1.9 bytes for each byte. Trials are now always cancellable.
+
+That version also measured a transfer's rate over 200 ms. On a shared link of 1 Mbit/s a connection gets a burst about twice a second, so a healthy
+transfer often showed a rate of zero, and lost to its trial. One real `get` received 1.01 bytes for each byte, and the next 1.32. The rate now has a
+memory of 2 s, and a trial must be three times as fast.
 
 ## Holders
 

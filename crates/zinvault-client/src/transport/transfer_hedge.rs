@@ -29,12 +29,16 @@ const BODY_PAUSE: Duration = Duration::from_millis(250);
 const CHECK_INTERVALS: (Duration, Duration) = (Duration::from_millis(50), Duration::from_millis(250));
 /// The least time over which a transfer's rate is measured.
 const RATE_INTERVAL: Duration = Duration::from_millis(200);
+/// The time constant of that rate. On a shared link a transfer's bytes come in bursts, with long pauses.
+const RATE_MEMORY: Duration = Duration::from_secs(2);
+/// A trial must need this many times less time than the transfer whose bytes would be lost.
+const TRIAL_HANDICAP: f64 = 3.0;
 /// A transfer that needs less than this to finish causes no trial.
 const MIN_TRIAL_REMAINDER: Duration = Duration::from_secs(1);
 /// A transfer below this fraction of an equal share of the link causes a trial at once.
 const STARVED_SHARE: f64 = 0.125;
 /// Other trials have this interval, because each costs a slow link some bytes.
-const TRIAL_INTERVAL: Duration = Duration::from_secs(15);
+const TRIAL_INTERVAL: Duration = Duration::from_secs(30);
 /// The most holders of one file whose round trips are probed.
 const MAX_PROBED_HOLDERS: usize = 6;
 /// Unmeasured holders are asked together only if the link has at most this many transfers.
@@ -65,6 +69,15 @@ impl TransferTimers {
     }
 }
 
+/// The bytes and the seconds of one body up to `update_time`, in which older ones count exponentially less.
+#[derive(Clone, Copy)]
+struct RateEstimate {
+    update_time: Instant,
+    received_length: u64,
+    weighted_bytes: f64,
+    weighted_seconds: f64,
+}
+
 struct Call {
     id: usize,
     node: Arc<Node>,
@@ -78,8 +91,7 @@ struct Call {
     /// Set once another node's referral has made the answer unimportant.
     is_superseded: bool,
     is_trial: bool,
-    /// The time and the received length from which the next rate is measured, and the last rate.
-    rate_sample: Option<(Instant, u64, f64)>,
+    rate: Option<RateEstimate>,
     _outstanding_bytes: OutstandingBytes,
 }
 
@@ -95,14 +107,20 @@ impl Call {
 
     /// Returns the recent rate of `body`, which is that of this call, and the seconds that it still needs at that rate.
     fn project_body(&mut self, body: BodyProgress, now: Instant) -> (f64, f64) {
-        let sample = self.rate_sample.filter(|(time, ..)| *time >= body.start_time);
-        let (time, length) = sample.map_or((body.start_time, 0), |(time, length, _)| (time, length));
-        let new_rate = body.received_length.saturating_sub(length) as f64 / (now - time).as_secs_f64().max(1e-3);
-        let is_complete_interval = now - time >= RATE_INTERVAL;
-        if is_complete_interval {
-            self.rate_sample = Some((now, body.received_length, new_rate));
-        }
-        let rate = sample.filter(|_| !is_complete_interval).map_or(new_rate, |(.., rate)| rate).max(1.0);
+        // The first burst arrives with the headers, and must not count as instantaneous.
+        let (update_time, weighted_seconds) = (body.start_time, RATE_INTERVAL.as_secs_f64());
+        let initial = RateEstimate { update_time, received_length: 0, weighted_bytes: 0.0, weighted_seconds };
+        let previous = self.rate.filter(|rate| rate.update_time > body.start_time).unwrap_or(initial);
+        let elapsed_s = (now - previous.update_time).as_secs_f64();
+        let weight = (-elapsed_s / RATE_MEMORY.as_secs_f64()).exp();
+        let estimate = self.rate.insert(RateEstimate {
+            update_time: now,
+            received_length: body.received_length,
+            weighted_bytes: weight * previous.weighted_bytes
+                + body.received_length.saturating_sub(previous.received_length) as f64,
+            weighted_seconds: weight * previous.weighted_seconds + elapsed_s,
+        });
+        let rate = (estimate.weighted_bytes / estimate.weighted_seconds).max(1.0);
         (rate, (body.expected_length - body.received_length) as f64 / rate)
     }
 }
@@ -202,7 +220,7 @@ where
             was_stalled: false,
             is_superseded: false,
             is_trial,
-            rate_sample: None,
+            rate: None,
             _outstanding_bytes: outstanding_bytes,
         });
     }
@@ -297,10 +315,9 @@ where
             if let Some(body) = body {
                 let (rate, remainder_s) = call.project_body(body, now);
                 let is_slow = now >= body.start_time + min_age && remainder_s > MIN_TRIAL_REMAINDER.as_secs_f64();
-                // A trial must be clearly faster, since the bytes of the other transfer would be lost.
                 projections.push((
                     call.id,
-                    remainder_s * if call.is_trial { 2.0 } else { 1.0 },
+                    remainder_s * if call.is_trial { TRIAL_HANDICAP } else { 1.0 },
                     is_slow.then_some(rate),
                 ));
             }

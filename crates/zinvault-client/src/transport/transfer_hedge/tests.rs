@@ -100,6 +100,41 @@ async fn slow_link_receives_the_bytes_once() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn bursts_on_a_shared_slow_link_cause_no_repeated_transfer() {
+    const BURST_LENGTH: u64 = 14_600;
+    for rate in [62_500.0, 125_000.0, 250_000.0, 1_250_000.0] {
+        let (holders, downlink, timers) = (&make_nodes(&["up"; 5]), &Downlink::new(), &TransferTimers::default());
+        let (idle_time, received_bytes) = (&Mutex::new(Instant::now()), &AtomicU64::new(0));
+        // Each connection has one burst in the link's queue.
+        let simulate_call = |_| async move {
+            sleep(ROUND_TRIP).await;
+            for offset in (0..BODY_LENGTH).step_by(BURST_LENGTH as usize) {
+                let length = BURST_LENGTH.min(BODY_LENGTH - offset);
+                let end_time = Instant::now().max(*idle_time.lock()) + Duration::from_secs_f64(length as f64 / rate);
+                *idle_time.lock() = end_time;
+                received_bytes.fetch_add(length, Ordering::Relaxed);
+                tokio::time::sleep_until(end_time).await;
+                if offset == 0 {
+                    report_headers(BODY_LENGTH);
+                }
+                report_bytes(length as usize);
+            }
+            Ok(())
+        };
+        let run_transfer = |_| async move {
+            let reservation = downlink.reserve(BODY_LENGTH).await;
+            let mut hedge = TransferHedge::new(timers, &reservation, std::iter::empty(), simulate_call);
+            hedge.add_holders(holders.clone());
+            hedge.wait_for_response().await.unwrap();
+            hedge.record_delivery(BODY_LENGTH as usize);
+        };
+        futures::future::join_all((0..20).map(run_transfer)).await;
+        let overhead = received_bytes.load(Ordering::Relaxed) as f64 / (20 * BODY_LENGTH) as f64;
+        assert!(overhead < 1.03, "{overhead} at {rate} bytes a second");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn silent_holder_costs_its_round_trip_and_is_then_avoided() {
     let (link, holders) = (SimulatedLink::new(1 << 30), make_nodes(&["frozen", "down", "up"]));
     holders[0].transfers.record_end(true);
