@@ -81,10 +81,9 @@ impl<'a> Api<'a> {
         Response { url, head_status, status, body }
     }
 
-    fn send_get(&self, url: String, header: Option<(&str, String)>) -> Response {
-        // The gateway's cache would hide a lost file.
-        let request = self.agent.get(&url).header("Cache-Control", "no-cache");
-        let request = header.into_iter().fold(request, |request, (name, value)| request.header(name, value));
+    fn send_get(&self, url: String, headers: impl IntoIterator<Item = (&'static str, String)>) -> Response {
+        let request =
+            headers.into_iter().fold(self.agent.get(&url), |request, (name, value)| request.header(name, value));
         self.read_response(url, request.call())
     }
 
@@ -145,8 +144,10 @@ impl<'a> Api<'a> {
     pub fn read_file(&self, gateway: usize, upload: &Upload, range: Option<(usize, usize)>) -> bool {
         let (start_ms, content) = (get_time_ms(), upload.generate_content());
         let header = range.map(|(first, last)| ("Range", format!("bytes={first}-{last}")));
+        // The gateway's cache would hide a lost file. Half of the ranges, which show no file to be readable, may use it.
+        let bypass_header = range.is_none_or(|(first, _)| first % 2 == 1).then(|| ("Cache-Control", "no-cache".into()));
         let Response { head_status, status, body, .. } =
-            self.send_get(self.build_file_url(gateway, upload, ""), header);
+            self.send_get(self.build_file_url(gateway, upload, ""), header.into_iter().chain(bypass_header));
         let received = if matches!(head_status, 200 | 206) { &body[..] } else { &[] };
         let mut expected = range.map_or(&content[..], |(first, last)| &content[first..=last]);
         let is_complete = matches!(status, 200 | 206);

@@ -16,7 +16,7 @@ use reqwest::{Method, RequestBuilder, Response};
 use serde_json::Value;
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
-use zinvault_client::config::{GatewayAccount, GatewayConfig, GatewayLimits};
+use zinvault_client::config::{GatewayAccount, GatewayConfig, GatewayLimits, SiteConfig};
 use zinvault_client::key_file::generate_key_file;
 use zinvault_client::{AccountKey, FileDigest, Network, UploadRequest};
 use zinvault_gateway::{Gateway, GatewayError};
@@ -435,7 +435,10 @@ async fn accepted_upload_with_an_unpaid_name_ends_without_its_name_id() {
 
 #[tokio::test]
 async fn unknown_query_keys_and_requests_for_privacy_are_refused() {
-    let (fixture, bytes) = (Fixture::start(GatewayLimits::default()).await, b"secret");
+    let (mut fixture, bytes) = (Fixture::start(GatewayLimits::default()).await, b"secret");
+    let manifest_id = Some(FileDigest::from_bytes(b"manifest").file_id);
+    fixture.config.sites.push(SiteConfig { name: "site".into(), manifest_id, ..SiteConfig::default() });
+    fixture.restart_gateway().await;
     for query in
         ["?private=true", "?encrypt", "?wait=false&encrypt=true", "?Name=a", "?name=a&name=b", "?wait-ms=1", "?=1"]
     {
@@ -451,7 +454,8 @@ async fn unknown_query_keys_and_requests_for_privacy_are_refused() {
     for (route, operations) in document["paths"].as_object().unwrap() {
         for method in ["get", "post"].into_iter().filter(|method| operations.get(method).is_some()) {
             for query in ["unknown=1", "wait_ms=1&wait_ms=2", "limit=1&limit=2"] {
-                let path = format!("{}?{query}", route.replace("{file_id}", &file_id));
+                let path =
+                    format!("{}?{query}", route.replace("{file_id}", &file_id).replace("{name}/{path}", "site/"));
                 let request = fixture.build_request(method.to_uppercase().parse().unwrap(), &path);
                 expect_error(request.bearer_auth("first"), 400, "bad_request").await;
             }

@@ -13,10 +13,12 @@ fn assert_ranges_readable(devnet: &Devnet, content: &[u8]) {
     devnet.assert_readable(content);
     let Some(last) = content.len().checked_sub(1) else { return };
     for (start, end) in [(0, 0), (last, last), (last / 3, last / 2), (1023.min(last), 1024.min(last))] {
-        let request = devnet.build_get(&format!("/v1/files/{}", compute_file_id(content)));
-        let response = request.header("range", format!("bytes={start}-{end}")).send().unwrap();
-        assert_eq!(response.status(), StatusCode::PARTIAL_CONTENT);
-        assert!(response.bytes().unwrap() == content[start..=end], "bytes {start}-{end} of {}", content.len());
+        let file_id = compute_file_id(content);
+        for request in [devnet.build_uncached_read(&file_id), devnet.build_get(&format!("/v1/files/{file_id}"))] {
+            let response = request.header("range", format!("bytes={start}-{end}")).send().unwrap();
+            assert_eq!(response.status(), StatusCode::PARTIAL_CONTENT);
+            assert!(response.bytes().unwrap() == content[start..=end], "bytes {start}-{end} of {}", content.len());
+        }
     }
 }
 

@@ -219,14 +219,16 @@ async fn serve_path(
     if !is_plain || count_slashes(&relative_path) != depth {
         return Err(build_not_found());
     }
+    // A file ignores its query, since web sites and mail programs add their own keys to a link.
+    let is_directory = relative_path.is_empty() || directory_name.is_some();
+    let page_request = is_directory.then(|| PageRequest::parse(uri, headers)).transpose()?;
     let (view, path) = (site.fetch_view(services).await?, [&site.prefix, &*relative_path].concat());
     let list_page = async |directory: &[u8], request: &PageRequest| {
         let _permit = acquire_permit(&services.sites.listing_permits, "listing other directories").await?;
         let page = Box::pin(list_directory(&services.client, &view, directory, request)).await?;
         check_view(&view).map(|()| page)
     };
-    if relative_path.is_empty() || directory_name.is_some() {
-        let request = PageRequest::parse(uri, headers)?;
+    if let Some(request) = page_request {
         let page = list_page(&path, &request).await?;
         if page.items.is_empty() && !relative_path.is_empty() && request.is_first_page() {
             return Err(build_not_found());

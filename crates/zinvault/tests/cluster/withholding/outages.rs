@@ -144,9 +144,9 @@ fn gateway_without_the_ledger_refuses_only_files_that_were_last_withheld() {
     devnet.kill_nodes(&[0, 1, 2, 3]);
     devnet.restart_nodes(&[holder_index.unwrap()]);
     wait_until("the gateway serves both public files", devnet.get_intervals(120), || {
-        let statuses = contents.each_ref().map(|content| {
-            devnet.build_get(&format!("/v1/files/{}", compute_file_id(content))).send().unwrap().status().as_u16()
-        });
+        let statuses = contents
+            .each_ref()
+            .map(|content| devnet.build_uncached_read(&compute_file_id(content)).send().unwrap().status().as_u16());
         assert_ne!(statuses[2], 200);
         // A 451 would be the holder's answer, not the gateway's own refusal.
         statuses == [200, 200, 503]
