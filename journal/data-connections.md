@@ -105,6 +105,15 @@ TCP's p99 without loss was worse than fe01e26's, twice. A further run of each re
 with one data connection and 7.3 s with QUIC, and that of the next 30 s was 7.5, 5.8, 5.2 and 5.9 s. So it is a cost of the first seconds of load. The likely causes are
 that the deleted padding had also opened TCP's congestion window, and that a frame on a new further connection pays its slow start. They were not separated.
 
+So padding came back, in the network layer and for TCP's sake: the first connection to a volume's other holders and standbys sends what 10 MB/s carry in a round trip, at most 2 MiB,
+and stops at the first real frame. It came after the trial, and was measured only between two network namespaces with a packet delay in user space, in one run each.
+Whole nodes on real packets were not measured again.
+
+| 280 KB, ms | without padding | with | loss, without | loss, with |
+| --- | --- | --- | --- | --- |
+| the first; in another run, about 12 s after the padding | 781 | 171; 172 | 789 | 184; 183 |
+| 25 a second: p50 / p99 | 162 / 957 | 165 / 456 | 441 / 1356 | 346 / 821 |
+
 ### A node with 100 connections
 
 `benches/transport mesh` on loopback, one run on a busy machine, before [Yamux got its own task](message-cost.md).
@@ -118,7 +127,7 @@ that the deleted padding had also opened TCP's congestion window, and that a fra
 
 ## Choice
 
-TCP. QUIC is as fast for large files, two round trips faster for a first upload thanks to its initial window of 240 KB, and better under loss for small ones,
+TCP. QUIC is as fast for large files, two round trips faster for a first upload without padding, thanks to its initial window of 240 KB, and better under loss for small ones,
 most clearly in `saved_block`. But it takes 1.7 times the CPU of threads that are already a third of a node's cost, without the limits on gossip that only the TCP build had.
 It needs BBR under loss, and quinn's BBR is marked experimental. Its bandwidth estimate only rises (`bw_estimation.rs`), and its pacing rate is unused. On the only link
 with a bottleneck, one of four large transfers took three times as long and one lost its connection, for a reason that was not traced.
@@ -143,7 +152,7 @@ The trial did not change the clients.
 ## What stands in the way
 
 - A client's one connection: 200 MB take 11 s to the entry holder, and 22 s with loss (calculated). Several connections for one file would remove that.
-- Slow start: five round trips for a first 280 KB, and a program cannot raise TCP's initial window. QUIC for the data connections alone would, and would leave small
+- Slow start: five round trips for a first 280 KB from a client or on a further connection, and a program cannot raise TCP's initial window. QUIC for the data connections alone would, and would leave small
   messages on TCP. It needs a better congestion controller, and a packet-level delay in the devnet.
 - The targets under loss, 1.3 times the figure without, are missed: the p99 of whole nodes is about twice the warm figure.
 - Observers, fe01e26 nodes, gossip and direct messages still have Yamux's windows, and among those one busy stream can still keep the allowance.

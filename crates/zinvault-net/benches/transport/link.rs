@@ -43,8 +43,8 @@ pub async fn run_scenarios(address: SocketAddr, delay_ms: Option<u64>) -> anyhow
         client.network.set_data_peers([client.peer]);
         let connect_started_at = Instant::now();
         client.read_total_cpu_s().await?;
-        // The data connection opens meanwhile, as it does before a volume becomes active.
-        sleep(2 * connect_started_at.elapsed() + Duration::from_secs(1)).await;
+        // The data connection opens and sends its padding meanwhile, as it does before a volume becomes active.
+        sleep(2 * connect_started_at.elapsed() + Duration::from_secs(3)).await;
         let (cpu_before_s, mut round_trips) = (client.read_total_cpu_s().await?, Vec::new());
         let (mut report, byte_count) = tokio::select! {
             result = client.run_scenario(scenario) => result?,

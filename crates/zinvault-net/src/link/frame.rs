@@ -56,11 +56,11 @@ pub(super) fn compute_cost(body: &Bytes) -> u32 {
     (body.len().min(MAX_BODY_LENGTH) + FRAME_OVERHEAD_BYTES) as u32
 }
 
-pub(super) fn encode_header(frame: &QueuedFrame) -> [u8; HEADER_LENGTH] {
+pub(super) fn encode_header(tag: u64, body: &[u8]) -> [u8; HEADER_LENGTH] {
     let mut header = [0; HEADER_LENGTH];
     let mut writer = &mut header[..];
-    writer.put_u32_le(frame.body.len() as u32);
-    writer.put_u64_le(frame.tag);
+    writer.put_u32_le(body.len() as u32);
+    writer.put_u64_le(tag);
     header
 }
 
@@ -68,7 +68,7 @@ pub(super) fn encode_header(frame: &QueuedFrame) -> [u8; HEADER_LENGTH] {
 pub(super) async fn write_frames(mut writer: impl AsyncWrite + Unpin, mut frames: FrameReceiver) -> io::Result<()> {
     let mut buffer = Vec::new();
     while let Some(frame) = frames.recv().await {
-        buffer.extend(encode_header(&frame));
+        buffer.extend(encode_header(frame.tag, &frame.body));
         let (head, tail) = frame.body.split_at(frame.body.len().min(COALESCE_LENGTH.saturating_sub(buffer.len())));
         buffer.extend_from_slice(head);
         if buffer.len() >= COALESCE_LENGTH || frames.is_empty() {

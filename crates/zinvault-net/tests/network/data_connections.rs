@@ -135,3 +135,18 @@ async fn data_connections_stay_within_the_connection_limit() {
     try_join_all(peers.iter().map(|peer| hub.request_echo(peer.key, MIB))).await.unwrap();
     assert_eq!(hub.network.count_data_connections(), 4);
 }
+
+#[tokio::test]
+async fn only_the_side_that_names_a_data_peer_sends_padding() {
+    let directory = tempfile::tempdir().unwrap();
+    let [client, server] = start_linked_pair_with_time_unit(60, directory.path(), Duration::from_secs(10)).await;
+    server.network.set_addresses([(client.key, "127.0.0.1:0".into())]);
+    wait_for_round_trip(&client, &server).await;
+    client.network.set_data_peers([server.key]);
+    let get_sent_bytes = |node: &TestNode| node.network.statistics().sent_bytes.load(Ordering::Relaxed) as usize;
+    wait_until(|| get_sent_bytes(&client) > MIB).await;
+    assert_eq!(client.request_echo(server.key, 100_000).await, Ok(()));
+    let sent_bytes = [&client, &server].map(get_sent_bytes);
+    assert!(sent_bytes[0] < 3 * MIB && sent_bytes[1] < 200_000, "sent_bytes is {sent_bytes:?}");
+    assert_eq!(server.network.statistics().received_request_count.load(Ordering::Relaxed), 1);
+}

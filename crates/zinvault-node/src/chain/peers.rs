@@ -24,7 +24,9 @@ pub(super) async fn follow_ledger(context: Arc<NodeContext>) -> anyhow::Result<(
         }
         if let Some(operator_id) = context.operator_id {
             let neighbors = list_grid_neighbors(state, &operator_id);
-            context.network.set_data_peers(list_co_holders(state, operator_id));
+            context
+                .network
+                .set_data_peers(list_co_holders(state, operator_id).chain(list_standbys(state, operator_id)));
             context.network.set_pinned_peers(list_co_holders(state, operator_id).chain(neighbors));
         }
     }
@@ -35,4 +37,11 @@ fn list_co_holders(state: &State, operator_id: OperatorId) -> impl Iterator<Item
     let volumes = state.list_open_volumes().filter(move |volume| volume.find_recorded_version(&operator_id).is_some());
     let co_holder_ids = volumes.flat_map(|volume| volume.holder_ids());
     co_holder_ids.filter_map(|id| Some(state.get_operator(&id)?.keys.transport_key))
+}
+
+/// Lists the standbys of the open volumes that the operator holds, to which it forwards uploads.
+fn list_standbys(state: &State, operator_id: OperatorId) -> impl Iterator<Item = PublicKey> {
+    let volumes = state.list_open_volumes().filter(move |volume| volume.holder_ids().contains(&operator_id));
+    let standbys = volumes.flat_map(|volume| &volume.standbys.copies);
+    standbys.filter_map(|standby| Some(state.get_operator(&standby.operator_id)?.keys.transport_key))
 }

@@ -28,6 +28,10 @@ use crate::socket::{PeerSocket, detect_stalls};
 /// The first bytes of a data connection, which shares the listener of control connections.
 pub(crate) const DATA_PREFIX: [u8; 4] = *b"ZVDC";
 const RESPONSE_FLAG: u8 = 0x80;
+/// The kind of a frame that the receiver discards.
+const PADDING_KIND: u8 = u8::MAX;
+/// A frame of the application waits for at most one frame of padding, besides the socket's unsent bytes.
+static PADDING: [u8; 32 << 10] = [0; _];
 /// Noise reads 8 KiB at a time, and this buffer saves most of those system calls.
 const READ_BUFFER_LENGTH: usize = 64 << 10;
 /// The requests of all links that have arrived on data connections and exceed their protocol's open requests.
@@ -145,26 +149,39 @@ async fn authenticate_peer(
 }
 
 async fn write_frames(link: &Link, id: u64, mut writer: impl AsyncWrite + Unpin) -> io::Result<()> {
+    for _ in 0..link.compute_padding_length(id) / PADDING.len() {
+        if link.data.state.lock().queue.get_byte_count() > 0 {
+            break;
+        }
+        write_frame(&mut writer, PADDING_KIND, 0, &PADDING).await?;
+    }
     while let Some(next) = link.data.next_frame(id).await {
         let kind = match next.kind {
             FrameKind::Request(protocol) => protocol as u8,
             FrameKind::Response(protocol) => protocol as u8 | RESPONSE_FLAG,
         };
-        writer.write_all(&[kind]).await?;
-        writer.write_all(&encode_header(&next.frame)).await?;
-        writer.write_all(&next.frame.body).await?;
-        writer.flush().await?;
+        write_frame(&mut writer, kind, next.frame.tag, &next.frame.body).await?;
     }
     writer.close().await
+}
+
+async fn write_frame(writer: &mut (impl AsyncWrite + Unpin), kind: u8, tag: u64, body: &[u8]) -> io::Result<()> {
+    writer.write_all(&[kind]).await?;
+    writer.write_all(&encode_header(tag, body)).await?;
+    writer.write_all(body).await?;
+    writer.flush().await
 }
 
 async fn read_frames(link: &Arc<Link>, id: u64, mut reader: impl AsyncRead + Unpin) -> io::Result<()> {
     let mut kind = [0];
     while reader.read(&mut kind).await? > 0 {
         let [kind] = kind;
+        let (tag, body) = read_frame(&mut reader).await?;
+        if kind == PADDING_KIND {
+            continue;
+        }
         let protocol = Protocol::ALL.get(usize::from(kind & !RESPONSE_FLAG));
         let &protocol = protocol.ok_or_else(|| io::Error::other(format!("unknown frame kind {kind}")))?;
-        let (tag, body) = read_frame(&mut reader).await?;
         link.record_use();
         if kind & RESPONSE_FLAG == 0 {
             link.get_request_server(protocol).admit_request(link, tag, body)?;

@@ -36,6 +36,10 @@ const ROUND_TRIP_PER_CONNECTION: Duration = Duration::from_millis(20);
 /// one, whose congestion window is open, and does not pay for the slow start of others.
 const BACKLOG_BYTES_PER_CONNECTION: usize = 2 << 20;
 
+/// The padding for a data peer is what this rate sends in one round trip, up to the maximum.
+const PADDING_BYTES_PER_SECOND: f64 = 10e6;
+const MAX_PADDING_LENGTH: usize = 2 << 20;
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum FrameKind {
     Request(Protocol),
@@ -160,6 +164,15 @@ impl Link {
 
     pub(super) fn adjust_writer_count(self: &Arc<Self>, has_queue: bool) {
         self.update_data_state(|state| state.adjust_writer_count(has_queue));
+    }
+
+    /// Returns how much padding opens the congestion window of new connection `id`, if it is the first to a data peer.
+    ///
+    /// TCP starts with 14 KB in a round trip, so the first file of 280 KB would otherwise take five round trips.
+    fn compute_padding_length(&self, id: u64) -> usize {
+        let state = self.data.state.lock();
+        let round_trip = self.get_round_trip().filter(|_| state.is_pinned && state.connection_ids.first() == Some(&id));
+        ((round_trip.unwrap_or_default().as_secs_f64() * PADDING_BYTES_PER_SECOND) as usize).min(MAX_PADDING_LENGTH)
     }
 
     pub fn count_data_connections(&self) -> usize {
