@@ -20,6 +20,10 @@ const MIN_REPLICATION_BYTES_PER_MS: u64 = 4_000;
 /// The bytes that a connection takes from the client before any of them has arrived.
 const SOCKET_BUFFER_BYTES: u64 = 8 << 20;
 const MIN_HEDGE_DELAY_MS: u64 = 1_000;
+/// Only up to this size does the hedge delay follow the measured times, since a false hedge sends the file twice.
+const MAX_EARLY_HEDGE_SIZE: u64 = 256 << 10;
+/// The unit of a [`Liveness`] check. It is the same in every profile, since a loaded machine is no faster in tests.
+const MIN_LIVENESS_TIMEOUT_MS: u64 = 2_000;
 /// The other operators whose answers show that the own link works. One of them may be silent too.
 const REFERENCE_OPERATOR_COUNT: usize = 2;
 const MIN_STALL_TIMEOUT_MS: u64 = 8_000;
@@ -179,7 +183,7 @@ impl SendPass {
 
     /// Notes that `operator_id` has answered such a request, even with a refusal.
     pub fn handle_probe_answer(&mut self, context: &Context, operator_id: &OperatorId) {
-        let (now_ms, response_ms) = (context.now_ms, get_response_timeout_ms(context));
+        let (now_ms, response_ms) = (context.now_ms, get_liveness_timeout_ms(context));
         for transfer in self.transfers.iter_mut().filter(|transfer| transfer.liveness != Liveness::Unchecked) {
             if transfer.target.operator_id == *operator_id {
                 // The probes of a long transfer become rarer.
@@ -272,7 +276,7 @@ impl SendPass {
     }
 
     fn check_liveness(&mut self, context: &mut Context) {
-        let (now_ms, response_ms) = (context.now_ms, get_response_timeout_ms(context));
+        let (now_ms, response_ms) = (context.now_ms, get_liveness_timeout_ms(context));
         for mut transfer in std::mem::take(&mut self.transfers) {
             let operator_id = transfer.target.operator_id;
             let is_due = transfer.find_liveness_due_ms().is_some_and(|due_ms| due_ms <= now_ms);
@@ -305,7 +309,7 @@ impl SendPass {
             if std::mem::replace(&mut transfer.checked_bytes, transfer.sent_bytes) < transfer.sent_bytes {
                 transfer.check_ms = context.add_delay(delay_ms);
                 if !transfer.is_slow {
-                    let due_ms = context.add_delay(get_response_timeout_ms(context));
+                    let due_ms = context.add_delay(get_liveness_timeout_ms(context));
                     transfer.liveness = Liveness::Assumed { due_ms, sent_bytes: transfer.sent_bytes };
                 }
             } else if transfer.is_slow {
@@ -358,7 +362,7 @@ impl SendPass {
         // A buffered file is handed to the connection at once.
         let sent_bytes = if !is_asking && self.deal.size <= MAX_BUFFERED_FILE_SIZE { self.deal.size } else { 0 };
         let (start_ms, checked_bytes) = (context.now_ms, sent_bytes);
-        let due_ms = context.add_delay(get_response_timeout_ms(context));
+        let due_ms = context.add_delay(get_liveness_timeout_ms(context));
         let liveness = if is_asking { Liveness::Unchecked } else { Liveness::Assumed { due_ms, sent_bytes } };
         let transfer =
             Transfer { target, is_asking, start_ms, sent_bytes, checked_bytes, check_ms: 0, is_slow: false, liveness };
@@ -380,8 +384,11 @@ impl SendPass {
         let replication_ms = if is_sent { self.deal.size / MIN_REPLICATION_BYTES_PER_MS } else { 0 };
         let transmission_ms = buffered_bytes.saturating_mul(2_000).div_ceil(rate).saturating_add(replication_ms);
         let max_delay_ms = get_response_timeout_ms(context).saturating_add(transmission_ms);
-        let measured_ms =
-            context.router.acknowledgement_times.find_timeout_ms(transmission_ms).filter(|_| !self.is_bulk);
+        let measured_ms = context
+            .router
+            .acknowledgement_times
+            .find_timeout_ms(transmission_ms)
+            .filter(|_| self.deal.size <= MAX_EARLY_HEDGE_SIZE);
         measured_ms.map_or(max_delay_ms, |delay_ms| delay_ms.clamp(MIN_HEDGE_DELAY_MS, max_delay_ms))
     }
 
@@ -398,4 +405,8 @@ fn get_stall_timeout_ms(context: &Context) -> u64 {
 
 fn get_response_timeout_ms(context: &Context) -> u64 {
     context.window.get_response_timeout_ms().max(context.time_unit_ms() / 5).max(MIN_HEDGE_DELAY_MS)
+}
+
+fn get_liveness_timeout_ms(context: &Context) -> u64 {
+    get_response_timeout_ms(context).max(MIN_LIVENESS_TIMEOUT_MS)
 }

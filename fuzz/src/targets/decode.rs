@@ -61,6 +61,7 @@ pub fn list_cases() -> Vec<Case> {
             JournalRecord::Signer { mark: SigningMark::default(), rounds: Some(Default::default()) },
         ]),
         build_borsh_case::<Vec<IndexEntry>>([]),
+        build_borsh_case([zinvault_holder::ingest::HolderCondition::default()]),
         Case::new([early_upload], check_early_upload),
         build_json_case([FIXTURE.trust_founders()]),
         build_json_case([wire::WireError::new(wire::ErrorCode::Busy, "message")]),
