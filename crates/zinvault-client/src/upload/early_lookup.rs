@@ -22,10 +22,12 @@ pub struct EarlyLookup {
 }
 
 impl Client {
-    /// Starts the look-up of an upload, so that it runs while the caller makes the content durable.
+    /// Starts the look-up of an upload and its request for the order of volumes, which then run while the caller makes the content durable.
     pub fn start_lookup(self: &Arc<Self>, file_id: FileId, account_id: AccountId) -> EarlyLookup {
         let client = self.clone();
-        let task = tokio::spawn(async move { client.search_duplicates(file_id, account_id).await });
+        let task = tokio::spawn(async move {
+            tokio::join!(client.search_duplicates(file_id, account_id), client.sender.prepare_order()).0
+        });
         EarlyLookup { key: (file_id, account_id), task: Arc::new(Mutex::new(Some(AbortOnDropHandle::new(task)))) }
     }
 
