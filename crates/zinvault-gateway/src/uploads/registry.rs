@@ -48,7 +48,7 @@ impl Upload {
         mut stage_timer: StageTimer,
     ) -> Arc<Self> {
         stage_timer.finish_stage(Stage::Spool);
-        unsent_slot.iter_mut().for_each(|slot| slot.mark_spooled(size));
+        unsent_slot.iter_mut().for_each(QueueSlot::mark_spooled);
         Arc::new(Self {
             file_id,
             account_id,

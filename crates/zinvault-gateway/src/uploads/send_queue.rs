@@ -23,8 +23,6 @@ use crate::admission::{Quota, Reservation};
 const MIN_BACKLOG_COUNT: u64 = 64;
 /// A flow with fewer uploads is accepted even if another one has the account's share of the slots.
 const MAX_LIGHT_COUNT: u64 = 4;
-/// Added to each file's size, since small files take time too.
-const UPLOAD_OVERHEAD_BYTES: u64 = 32 << 10;
 /// The time constant of a flow's rate, and the least time for which it is measured.
 const RATE_PERIOD: Duration = Duration::from_secs(5);
 /// After this time without a delivery the network counts as paused, and the spool takes what the other limits allow.
@@ -38,10 +36,10 @@ pub(crate) fn compute_flow_id(headers: &HeaderMap, path: &[u8]) -> FlowId {
 
 struct Flow {
     upload_count: u64,
-    /// Of the uploads that are in the spool.
-    queued_bytes: u64,
+    /// Those that are in the spool.
+    spooled_count: u64,
     start_time: Instant,
-    /// The bytes delivered so far, each decayed by its age at the last delivery, and that time.
+    /// The uploads delivered so far, each decayed by its age at the last delivery, and that time.
     deliveries: Option<(f64, Instant)>,
 }
 
@@ -50,12 +48,13 @@ fn compute_decay(start_time: Instant) -> f64 {
 }
 
 impl Flow {
-    /// Estimates the seconds until the queue is empty, if it is long and moving.
+    /// Estimates the seconds until the queue is empty, if it is long and moving. It counts files, because
+    /// one large file has a lane of its own and delays no small ones.
     fn estimate_wait_s(&self) -> Option<f64> {
-        let (bytes, time) = self.deliveries.filter(|(_, time)| time.elapsed() < PAUSE_TIMEOUT)?;
-        let rate = bytes * compute_decay(time) / (RATE_PERIOD.as_secs_f64() * (1.0 - compute_decay(self.start_time)));
-        let is_measured = self.upload_count >= MIN_BACKLOG_COUNT && self.start_time.elapsed() >= RATE_PERIOD;
-        is_measured.then(|| self.queued_bytes as f64 / rate)
+        let (count, time) = self.deliveries.filter(|(_, time)| time.elapsed() < PAUSE_TIMEOUT)?;
+        let rate = count * compute_decay(time) / (RATE_PERIOD.as_secs_f64() * (1.0 - compute_decay(self.start_time)));
+        let is_measured = self.spooled_count >= MIN_BACKLOG_COUNT && self.start_time.elapsed() >= RATE_PERIOD;
+        is_measured.then(|| self.spooled_count as f64 / rate)
     }
 }
 
@@ -71,7 +70,7 @@ pub(crate) struct QueueSlot {
     queue: Arc<SendQueue>,
     account_id: AccountId,
     pub flow_id: FlowId,
-    queued_bytes: u64,
+    is_spooled: bool,
     _reservation: Reservation,
 }
 
@@ -95,8 +94,9 @@ impl SendQueue {
                  `max_send_wait_ms` of {}",
                 self.max_wait.as_millis()
             );
-            // By then a quarter of the limit is free, and the rest keeps the link busy.
-            return Err(WireError::new_busy(RetryScope::Account, ((wait_s - 0.75 * max_wait_s) * 1e3) as u64, message));
+            // By then a quarter of the limit is free, and the rest keeps the link busy. The rate may also recover.
+            let delay_s = (wait_s - 0.75 * max_wait_s).min(max_wait_s);
+            return Err(WireError::new_busy(RetryScope::Account, (delay_s * 1e3) as u64, message));
         }
         // The light flows of a busy account have one further share together.
         let share_id =
@@ -110,25 +110,25 @@ impl SendQueue {
     }
 
     fn add_slot(self: &Arc<Self>, account_id: AccountId, flow_id: FlowId, reservation: Reservation) -> QueueSlot {
-        let new_flow = Flow { upload_count: 0, queued_bytes: 0, start_time: Instant::now(), deliveries: None };
+        let new_flow = Flow { upload_count: 0, spooled_count: 0, start_time: Instant::now(), deliveries: None };
         self.flows.lock().entry(account_id).or_default().entry(flow_id).or_insert(new_flow).upload_count += 1;
-        QueueSlot { queue: self.clone(), account_id, flow_id, queued_bytes: 0, _reservation: reservation }
+        QueueSlot { queue: self.clone(), account_id, flow_id, is_spooled: false, _reservation: reservation }
     }
 }
 
 impl QueueSlot {
-    /// Notes that the upload's `size` bytes are in the spool. Until then its own client is the cause of its wait.
-    pub fn mark_spooled(&mut self, size: u64) {
-        let queued_bytes = size + UPLOAD_OVERHEAD_BYTES;
-        self.update_flow(|flow| flow.queued_bytes += queued_bytes);
-        self.queued_bytes += queued_bytes;
+    /// Notes that the upload is in the spool. Until then its own client is the cause of its wait.
+    pub fn mark_spooled(&mut self) {
+        if !std::mem::replace(&mut self.is_spooled, true) {
+            self.update_flow(|flow| flow.spooled_count += 1);
+        }
     }
 
     /// Removes an upload that the network now has.
     pub fn mark_delivered(self) {
         self.update_flow(|flow| {
-            let earlier_bytes = flow.deliveries.map_or(0.0, |(bytes, time)| bytes * compute_decay(time));
-            flow.deliveries = Some((earlier_bytes + self.queued_bytes as f64, Instant::now()));
+            let earlier_count = flow.deliveries.map_or(0.0, |(count, time)| count * compute_decay(time));
+            flow.deliveries = Some((earlier_count + 1.0, Instant::now()));
         });
     }
 
@@ -147,7 +147,7 @@ impl Drop for QueueSlot {
     fn drop(&mut self) {
         self.update_flow(|flow| {
             flow.upload_count -= 1;
-            flow.queued_bytes -= self.queued_bytes;
+            flow.spooled_count -= u64::from(self.is_spooled);
         });
     }
 }
@@ -163,7 +163,7 @@ mod tests {
 
     fn add_upload(queue: &Arc<SendQueue>, flow_id: FlowId) -> Result<QueueSlot, WireError> {
         let mut slot = queue.try_reserve(AccountId::ZERO, flow_id)?;
-        slot.mark_spooled(280_000);
+        slot.mark_spooled();
         Ok(slot)
     }
 
@@ -186,7 +186,9 @@ mod tests {
         }
         assert!((5_000..5_500).contains(&last_refusal.unwrap().after_ms), "{last_refusal:?}");
 
-        tokio::time::advance(PAUSE_TIMEOUT).await;
+        tokio::time::advance(PAUSE_TIMEOUT * 9 / 10).await;
+        assert_eq!(add_upload(&queue, MIGRATION).err().unwrap().retry.unwrap().after_ms, 20_000);
+        tokio::time::advance(PAUSE_TIMEOUT / 10).await;
         slots.extend((0..1_000).map(|_| add_upload(&queue, MIGRATION).unwrap()));
         drop(slots);
         assert_eq!((queue.quota.get_usage(), queue.flows.lock().len()), (0, 0));
