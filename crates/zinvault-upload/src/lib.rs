@@ -30,4 +30,4 @@ pub use self::health::{LatencyEstimate, NodeHealth};
 pub use self::pass::{PassAction, SendPass, TransferError, TransferFailure};
 pub use self::router::{Attempts, Router, Selection, Target};
 pub use self::upload::{DealStatus, KnownDeal, LookupResult, Step, Upload, UploadError};
-pub use self::window::{FlowId, Slot, Window};
+pub use self::window::{DeliveryMark, FlowId, Slot, Window};

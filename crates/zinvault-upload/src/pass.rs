@@ -128,6 +128,11 @@ impl SendPass {
         }
     }
 
+    /// Notes that the bytes began to leave at `mark`, ahead of the pass. The link would otherwise seem faster than it is.
+    pub fn set_early_start(&mut self, mark: DeliveryMark) {
+        self.start_mark = mark;
+    }
+
     /// Returns the deal to sign and send.
     pub fn deal(&self) -> &Deal {
         &self.deal

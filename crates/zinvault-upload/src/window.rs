@@ -111,8 +111,8 @@ impl Lane {
 
 /// The time and the client's delivered bytes at the start of a pass.
 #[derive(Debug, Clone, Copy)]
-pub(crate) struct DeliveryMark {
-    pub time_ms: u64,
+pub struct DeliveryMark {
+    pub(crate) time_ms: u64,
     delivered_bytes: u64,
 }
 
@@ -219,7 +219,8 @@ impl Window {
         }
     }
 
-    pub(crate) fn mark_delivery(&self, now_ms: u64) -> DeliveryMark {
+    /// Notes the start of a transfer.
+    pub fn mark_delivery(&self, now_ms: u64) -> DeliveryMark {
         DeliveryMark { time_ms: now_ms, delivered_bytes: self.delivered_bytes }
     }
 

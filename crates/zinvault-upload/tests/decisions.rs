@@ -340,3 +340,23 @@ fn hedge_delay_follows_the_recent_acknowledgements() {
     });
     assert_eq!(delays_ms, [2_000, 1_000, 1_400]);
 }
+
+#[test]
+fn bytes_that_went_ahead_of_their_pass_do_not_make_the_link_seem_fast() {
+    // A file of 1 MB takes 4 s, of which 3.9 s precede its pass.
+    let count_admitted_files = |has_early_start: bool| {
+        let mut fixture = Fixture::with_order(1_000_000);
+        let mark = fixture.context.window.mark_delivery(fixture.context.now_ms);
+        fixture.context.now_ms += 3_900;
+        let mut pass = fixture.start_pass();
+        if has_early_start {
+            pass.set_early_start(mark);
+        }
+        let [PassAction::StartTransfer(target)] = fixture.take_actions(&mut pass)[..] else { panic!("no transfer") };
+        fixture.context.now_ms += 100;
+        pass.handle_result(&mut fixture.context, &target, Ok(()));
+        (0..100).for_each(|_| _ = fixture.upload.enqueue_pass(&mut fixture.context));
+        std::iter::from_fn(|| fixture.context.window.poll_slot()).count()
+    };
+    assert_eq!((count_admitted_files(true), count_admitted_files(false)), (4, 34));
+}

@@ -10,7 +10,7 @@ use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
 use zinvault_ledger::codec;
 use zinvault_ledger::deal::SignedDeal;
-use zinvault_upload::{Target, TransferError, TransferFailure};
+use zinvault_upload::{DeliveryMark, Target, TransferError, TransferFailure};
 
 use super::UploadRequest;
 use super::transfer::convert_call_error;
@@ -20,6 +20,7 @@ use crate::wire::{ErrorCode, UploadResponse};
 /// A request whose body lacks only the signed deal.
 pub(super) struct EarlyTransfer {
     pub target: Target,
+    pub start_mark: DeliveryMark,
     /// The file, which has been checked against its id.
     pub bytes: Bytes,
     node: Arc<Node>,
@@ -29,14 +30,20 @@ pub(super) struct EarlyTransfer {
 
 impl EarlyTransfer {
     /// Starts to send the catalog entry of `request` and `bytes` to `node`, the operator of `target`.
-    pub fn start(target: Target, node: Arc<Node>, request: &UploadRequest, bytes: Bytes) -> Self {
+    pub fn start(
+        target: Target,
+        start_mark: DeliveryMark,
+        node: Arc<Node>,
+        request: &UploadRequest,
+        bytes: Bytes,
+    ) -> Self {
         let (deal_sender, deal_receiver) = oneshot::channel();
         let contents = Vec::from_iter(request.catalog_entry.clone().into_iter().chain([bytes.clone()]));
         let body_length = contents.iter().map(Bytes::len).sum();
         let chunks = futures::stream::iter(contents).map(Ok).chain(futures::stream::once(deal_receiver));
         let (body, receiver) = (reqwest::Body::wrap_stream(chunks), node.clone());
         let task = tokio::spawn(async move { receiver.send_early_upload(target.volume_id, body_length, body).await });
-        Self { target, bytes, node, deal_sender, task: AbortOnDropHandle::new(task) }
+        Self { target, start_mark, bytes, node, deal_sender, task: AbortOnDropHandle::new(task) }
     }
 
     /// Completes the request with `deal`. If that is of no use, it runs `send_again`, which is an ordinary upload.

@@ -159,7 +159,8 @@ impl Sender {
         let node = node.filter(|node| node.accepts_early_uploads())?;
         let permit = self.acquire_permit(upload).now_or_never().filter(|permit| permit.slot.is_light())?;
         let bytes = read_buffered_file(request).await.ok()?;
-        Some((permit, EarlyTransfer::start(target, node, request, bytes)))
+        let start_mark = self.context.lock().window.mark_delivery(clock::read_ms());
+        Some((permit, EarlyTransfer::start(target, start_mark, node, request, bytes)))
     }
 
     /// Runs one pass of `upload` to its end.
@@ -171,6 +172,7 @@ impl Sender {
         early_transfer: Option<EarlyTransfer>,
     ) -> SendPass {
         let mut pass = upload.start_pass(&mut self.lock_context());
+        early_transfer.iter().for_each(|transfer| pass.set_early_start(transfer.start_mark));
         // A buffered file is read once for all of its transfers.
         let bytes = match &early_transfer {
             Some(transfer) => Ok(Some(transfer.bytes.clone())),
