@@ -35,7 +35,7 @@ measured**. With real packets and a round trip of 150 ms, 280 KB take 0.99 s on 
 ## What failed
 
 The window first timed a delivery from the signature, although the bytes had left earlier. On a slow uplink the look-up also waits behind those bytes, so the link seemed several times faster, and
-the delay before a hedge too short. The test of a 10 Mbit/s uplink once sent 1.14 bytes for each saved one, on an overloaded machine whose nodes also stalled for 3 s. That run was not reproduced. The rate now counts from the first byte.
+the delay before a hedge too short. The test of a 10 Mbit/s uplink once sent 1.14 bytes for each saved one, on an overloaded machine whose nodes also stalled for 3 s. That run was not reproduced, and a hedge delay from measured acknowledgements may have contributed. The rate now counts from the first byte.
 
 ## What stands in the way
 
