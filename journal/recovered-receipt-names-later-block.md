@@ -13,6 +13,9 @@ files. A repair from parity stored the same proof for good.
 Without those blocks the node gives no answer, and the client reports `503`. The ledger's proof replaces the first only if the volume has no
 good copy, or if the ledger is stalled and cannot say so. Otherwise files would have no receipt after the loss of their holders.
 
+The first version let a repaired copy search the blocks only after it was stored. Its record then made the volume good again while no
+node had a proof, and `history` failed for a few seconds. A repair now searches, or stores the ledger's proof, before it seals.
+
 The cost: between the failure of all holders and standbys and their suspension, a file that is older than the retained blocks has
 no receipt and no status. Its bytes stay readable. Nodes of fe01e26 still answer with the ledger's proof. A field in `Saved` for the previous saved
 length would let clients check that a proof is the first, and needs a new protocol version.

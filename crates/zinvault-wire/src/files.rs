@@ -186,7 +186,7 @@ pub struct DealAddress {
     pub first_chunk: u64,
 }
 
-/// Like [`RecoverSegmentRequest`], for the saved deals of one volume. Their proofs lead to its last `Saved` outcome.
+/// Like [`RecoverSegmentRequest`], for the saved deals of one volume. Their proofs are the first ones, unless all holders are lost.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RecoverDealsRequest {
     pub queries: Vec<DealQuery>,

@@ -39,9 +39,13 @@ pub(super) fn scan_blocks(store: &ChainStore, volume_id: VolumeId, first_height:
 
 /// Makes one attempt to store the proofs that this node's copy of a volume lacks, as of `final_state`.
 pub async fn recover_saved_proofs(context: &Arc<NodeContext>, final_state: &State, volume_id: VolumeId) {
+    search_blocks(context, final_state, volume_id, &[]).await;
+}
+
+async fn search_blocks(context: &Arc<NodeContext>, final_state: &State, volume_id: VolumeId, deals: &[DealEntry]) {
     let try_peers = async {
         for peer in [None].into_iter().chain(draw_peers(context, final_state).into_iter().map(Some)) {
-            match copy_proofs(context, peer, final_state, volume_id).await {
+            match copy_proofs(context, peer, final_state, volume_id, deals).await {
                 Ok(()) => return,
                 Err(error) => tracing::debug!(%error, ?peer, volume_id, "cannot recover receipt proofs"),
             }
@@ -51,35 +55,41 @@ pub async fn recover_saved_proofs(context: &Arc<NodeContext>, final_state: &Stat
 }
 
 /// Like [`recover_saved_proofs`]. If no block supplies the next missing proof, `replacement` takes the place of all.
+///
+/// `deals` are all entries of a copy that is not stored yet. Once it is recorded, other nodes rely on its proofs.
 pub(crate) async fn recover_or_replace_proofs(
     context: &Arc<NodeContext>,
     final_state: &State,
     volume_id: VolumeId,
     replacement: Option<Arc<SavedProof>>,
+    deals: &[DealEntry],
 ) -> StoreResult<()> {
-    // Without a copy's deals the blocks cannot be searched. A later call finds the copy.
-    let Some(deal) = find_unproven_deal(context, final_state, volume_id).await? else { return Ok(()) };
-    recover_saved_proofs(context, final_state, volume_id).await;
-    let has_progress = find_unproven_deal(context, final_state, volume_id).await? != Some(deal);
+    // While an original holder remains, the search can wait until the copy is stored.
+    let deals = if replacement.is_some() { deals } else { &[] };
+    let Some(deal) = find_unproven_deal(context, final_state, volume_id, deals).await? else { return Ok(()) };
+    search_blocks(context, final_state, volume_id, deals).await;
+    let has_progress = find_unproven_deal(context, final_state, volume_id, deals).await? != Some(deal);
     let Some(proof) = replacement.filter(|_| !has_progress) else { return Ok(()) };
     let replicas = context.replicas.clone();
     run_blocking(move || replicas.add_saved_proofs(volume_id, 0, &[(*proof).clone()]).and_then(|()| replicas.sync()))
         .await
 }
 
-/// Finds the first saved deal of this node's copy that has no stored proof.
+/// Finds the first saved deal without a stored proof, in this node's copy or else in `deals`.
 async fn find_unproven_deal(
     context: &NodeContext,
     final_state: &State,
     volume_id: VolumeId,
+    deals: &[DealEntry],
 ) -> StoreResult<Option<DealEntry>> {
     let saved_prefix = final_state.get_volume(volume_id).map(|volume| volume.saved_prefix).unwrap_or_default();
     let replicas = context.replicas.clone();
-    Ok(run_blocking(move || replicas.get_volume(volume_id)).await?.and_then(|stored| {
-        let (_, entry) =
-            stored.find_version_with(&saved_prefix)?.deals().find_by_position(stored.proven_chunk_count())?;
-        Some(*entry).filter(|entry| entry.first_chunk < saved_prefix.chunk_count)
-    }))
+    let stored = run_blocking(move || replicas.get_volume(volume_id)).await?;
+    let position = stored.as_ref().map_or(0, |stored| stored.proven_chunk_count());
+    let stored_entry =
+        stored.and_then(|stored| Some(*stored.find_version_with(&saved_prefix)?.deals().find_by_position(position)?.1));
+    let entry = stored_entry.or_else(|| deals.iter().find(|entry| entry.end_chunk() > position).copied());
+    Ok(entry.filter(|entry| entry.first_chunk < saved_prefix.chunk_count))
 }
 
 /// Without a `peer`, it reads this node's own blocks.
@@ -88,9 +98,10 @@ async fn copy_proofs(
     peer: Option<PublicKey>,
     final_state: &State,
     volume_id: VolumeId,
+    deals: &[DealEntry],
 ) -> anyhow::Result<()> {
     let saved_prefix = final_state.get_volume(volume_id).map(|volume| volume.saved_prefix).unwrap_or_default();
-    let Some(deal) = find_unproven_deal(context, final_state, volume_id).await? else { return Ok(()) };
+    let Some(deal) = find_unproven_deal(context, final_state, volume_id, deals).await? else { return Ok(()) };
 
     for first_height in (deal.height + 1..=final_state.height()).step_by(PAGE_BLOCK_COUNT) {
         let shared = context.clone();

@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use futures::StreamExt;
 use zinvault_consensus::ChainView;
 use zinvault_holder::retention::{ReplicaRetention, compute_min_staged_expiry};
+use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::{DealId, Height, VolumeId};
 use zinvault_ledger::saved::SavedProof;
 use zinvault_ledger::volume::{ReplicaStatus, Volume};
@@ -61,13 +62,22 @@ pub(super) async fn run_maintenance(sealer: Arc<Sealer>) -> anyhow::Result<()> {
             .await
         };
         staged_gauge.set(context.staging.get_staged_bytes() as i64);
-        let fill_gap = |(volume_id, min_chunk_count)| copy_saved_proofs(&sealer, &view, volume_id, min_chunk_count);
+        let fill_gap =
+            |(volume_id, min_chunk_count)| copy_saved_proofs(&sealer, &view, volume_id, min_chunk_count, &[]);
         futures::stream::iter(proof_gaps).for_each_concurrent(MAX_CONCURRENT_PROOF_FETCHES, fill_gap).await;
     }
 }
 
 /// Stores the peers' receipt proofs from `min_chunk_count` on. After a failure, a later pass tries again.
-pub(super) async fn copy_saved_proofs(sealer: &Sealer, view: &ChainView, volume_id: VolumeId, min_chunk_count: u64) {
+///
+/// `deals` are the volume's entries if this node has no copy yet.
+pub(super) async fn copy_saved_proofs(
+    sealer: &Sealer,
+    view: &ChainView,
+    volume_id: VolumeId,
+    min_chunk_count: u64,
+    deals: &[DealEntry],
+) {
     let Some((volume, final_volume)) = view
         .tip
         .state
@@ -111,7 +121,7 @@ pub(super) async fn copy_saved_proofs(sealer: &Sealer, view: &ChainView, volume_
         let replacement = final_volume.parity.last_saved.clone().filter(|proof| !has_original_holder(proof));
         let state = &view.finalized.state;
         if let Err(error) =
-            crate::query::recover_or_replace_proofs(&sealer.context, state, volume_id, replacement).await
+            crate::query::recover_or_replace_proofs(&sealer.context, state, volume_id, replacement, deals).await
         {
             tracing::warn!(%error, volume_id, "cannot store a receipt proof");
         }

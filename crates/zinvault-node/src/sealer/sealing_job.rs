@@ -112,16 +112,13 @@ impl SealingJob {
         let stored = run_blocking(move || context.replicas.get_volume(volume_id)).await?;
         let versions = stored.map(|stored| stored.versions().to_vec()).unwrap_or_default();
         let context = self.sealer.context.clone();
-        let copy_proofs = async {
-            if versions.is_empty() && self.task.kind.is_repair() {
-                copy_saved_proofs(&self.sealer, &self.view, volume_id, 1).await;
-            }
-        };
         // The plan reads stored entries from its base, which has no gaps.
         let bases = Vec::from_iter(versions.iter().filter(|version| !version.has_gaps()).cloned());
-        let (entries, ()) =
-            tokio::join!(load_entries(&context, &self.view, volume, &self.task.target, &bases, source), copy_proofs);
-        let (entries, task, challenge) = (entries?, self.task.clone(), self.view.challenge);
+        let entries = load_entries(&context, &self.view, volume, &self.task.target, &bases, source).await?;
+        if versions.is_empty() && self.task.kind.is_repair() {
+            copy_saved_proofs(&self.sealer, &self.view, volume_id, 1, &entries.missing_entries).await;
+        }
+        let (task, challenge) = (self.task.clone(), self.view.challenge);
         if task.kind == TaskKind::Standby {
             let round_trip = source.find_round_trip_range().unwrap_or_default().1;
             self.sealer.wait_for_incoming_files(&entries.missing_entries, round_trip).await;

@@ -237,7 +237,7 @@ fn receipt_and_history_outlast_their_three_holders_when_few_nodes_keep_each_head
     let config = &devnet.cluster.clients[1].config;
     let get_history = || {
         let output = build_command(&[&"history", &file_id, &"--config", config]).output().unwrap();
-        serde_json::from_slice::<Value>(&output.stdout).unwrap_or_default()
+        serde_json::from_slice::<Value>(&output.stdout).unwrap_or(String::from_utf8_lossy(&output.stderr).into())
     };
     let is_repair = |it: &Value| ["repair_completed", "copy_reinstated"].contains(&it["type"].as_str().unwrap());
     wait_for_event(&devnet, file_id, is_repair);
