@@ -58,6 +58,10 @@ fn double_signing_under_a_third_neither_splits_nor_halts_the_chain() {
 
 #[test]
 fn double_signing_under_a_half_halts_nodes_before_they_disagree() {
+    let options = ScenarioOptions { attacker_weight: Some(0.49), ..ScenarioOptions::default() };
+    let report = run_on_ten_nodes(Scenario::DoubleSigning, 4, options);
+    assert_eq!(report.violations, 0, "{report:#?}");
+
     // Five of eleven can certify with either half of the others, and on these links no detour warns a half in time.
     let (nodes, blocks, attacker_weight) = (Some(11), Some(40), Some(0.49));
     let options = ScenarioOptions { nodes, blocks, attacker_weight, min_delay_ms: 2_000, ..ScenarioOptions::default() };

@@ -49,8 +49,17 @@ impl StepLog {
         &self.groups
     }
 
-    pub fn has_quorum_for_one_target(&self, quorum_weight: u64) -> bool {
-        self.groups.iter().any(|group| group.weight >= quorum_weight)
+    pub fn has_threshold_for_one_target(&self, threshold_weight: u64) -> bool {
+        self.groups.iter().any(|group| group.weight >= threshold_weight)
+    }
+
+    /// Returns the weight of the first votes for `target`.
+    pub fn get_target_weight(&self, target: &BlockRef) -> u64 {
+        self.groups.iter().find(|group| group.votes.target == *target).map_or(0, |group| group.weight)
+    }
+
+    pub fn is_silent(&self, voter_index: u16) -> bool {
+        matches!(self.voter_states.get(usize::from(voter_index)), None | Some(VoterState::Silent))
     }
 
     /// Returns whether a valid vote of `voter_index` for `target` would be stored.

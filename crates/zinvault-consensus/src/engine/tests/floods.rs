@@ -67,4 +67,5 @@ fn forged_votes_do_not_displace_the_real_ones_of_the_same_voters() {
     assert_eq!(exchange_floods(&mut probe, floods), [derive_peer_id(1)]);
     let status = probe.engine.finality.get_status();
     assert!(status.prevote_weight >= status.quorum_weight, "{status:?}");
+    assert!(status.prevote_weight < status.total_weight * 6 / 7, "votes beyond the quorum were verified: {status:?}");
 }

@@ -1,6 +1,6 @@
 //! Validates and imports peers' messages, and answers their requests.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -119,27 +119,39 @@ impl Protocol {
         let session_rounds = self.session.iter_mut().map(|session| (&mut session.rounds, session.decided_round));
         let mut known_rounds = session_rounds.chain(self.next_rounds.iter_mut().map(|rounds| (rounds, 0)));
         let rounds = known_rounds.find(|(rounds, _)| rounds.voters.set_id == set_id && kind != VoteKind::Lock);
-        let (step, is_decided) = match &rounds {
+        let (step, is_obsolete, threshold_weight) = match &rounds {
             Some((rounds, decided_round)) => {
-                let step = rounds.logs.get(&round).map(|log| log.get_step(kind));
-                // No other block can get a quorum in the step, so further votes change nothing.
-                let has_unanimous_quorum = step.is_some_and(|it| it.has_quorum_for_one_target(rounds.quorum_weight));
-                (step, round <= *decided_round || (kind == VoteKind::Prevote && has_unanimous_quorum))
+                (rounds.logs.get(&round).map(|log| log.get_step(kind)), round <= *decided_round, rounds.quorum_weight)
             }
             None if kind == VoteKind::Lock => {
-                (membership.locks.by_height.get(&target.height), target.height <= self.certificates.finalized_height)
+                let is_final = target.height <= self.certificates.finalized_height;
+                (
+                    membership.locks.by_height.get(&target.height),
+                    is_final,
+                    membership.voters.compute_lock_quorum_weight(),
+                )
             }
             None => return Verdict::Ignore,
         };
+        let threshold_weight = if context.host.needs_all_signers(set_id) { u64::MAX } else { threshold_weight };
+        // Once one block has the threshold, no other can reach it in this step, so further votes change nothing.
+        let is_decided = is_obsolete || step.is_some_and(|step| step.has_threshold_for_one_target(threshold_weight));
+        let target_weight = step.map_or(0, |step| step.get_target_weight(&target));
+        let mut missing_weight = if is_decided { 0 } else { threshold_weight - target_weight };
+        let mut counted_indices = BTreeSet::new();
         let get_gossip_key = |index| (set_id, round, kind, target, index);
         let is_new = |index| step.is_none_or(|step| step.is_new_vote(index, &target));
-        let is_useful = |index| match (&membership.grid, delivery) {
+        let mut is_useful = |index| match (&membership.grid, delivery) {
             (None, _) => is_new(index),
             (Some(grid), Delivery::Direct) => {
-                is_new(index)
-                    && (!is_decided
-                        || index == membership.own_index
-                        || grid.is_relay_for(context, index, target.height))
+                let is_needed = is_new(index) && missing_weight > 0;
+                // A second vote of an equivocator adds no weight to its target.
+                if is_needed && step.is_none_or(|step| step.is_silent(index)) && counted_indices.insert(index) {
+                    let voter = membership.voters.voters.get(usize::from(index));
+                    missing_weight = missing_weight.saturating_sub(voter.map_or(0, |voter| voter.weight));
+                }
+                let is_relayed = || index == membership.own_index || grid.is_relay_for(context, index, target.height);
+                is_needed || (is_new(index) && is_relayed())
             }
             // Gossip must pass through the voters that have received the vote directly.
             (Some(_), Delivery::Gossip) => {
