@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Usage: scripts/upgrade-test.sh [--build-only]
-# Builds each earlier release from the git history, and runs the upgrade tests that apply to it.
+# Usage: scripts/upgrade-test.sh [--build-only] [COMMIT]...
+# Builds the given earlier releases, or all, from the git history, and runs the upgrade tests that apply to each.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 releases_directory=$PWD/target/releases
@@ -24,15 +24,19 @@ build_release() {
     cp "$releases_directory/target/release/zinvault" "$releases_directory/zinvault-$1"
 }
 
-for commit in "${!test_options[@]}"; do
+is_build_only=false
+[[ ${1-} != --build-only ]] || { is_build_only=true && shift; }
+(($# > 0)) || set -- "${!test_options[@]}"
+for commit in "$@"; do
+    : "${test_options[$commit]:?is no release; expected one of ${!test_options[*]}}"
     [[ -e $releases_directory/zinvault-$commit ]] || build_release "$commit"
 done
 rm -rf "${releases_directory:?}"/{source,target}
-[[ ${1-} != --build-only ]] || exit 0
+! $is_build_only || exit 0
 
 cargo test --quiet --locked --workspace --test cluster --no-run
 pids=()
-for commit in "${!test_options[@]}"; do
+for commit in "$@"; do
     read -ra options <<<"${test_options[$commit]}"
     ZINVAULT_OLD_BINARY=$releases_directory/zinvault-$commit \
         cargo test --locked --workspace --test cluster -- --ignored upgrade:: "${options[@]}" 2>&1 |
