@@ -46,6 +46,10 @@ memory of 2 s, and a trial must be three times as fast.
 Reads rank holders by round trip and outstanding bytes. Other calls keep their random order, because a retry must not always meet the same liar.
 On a large network most holders are unmeasured. On an idle link a read asks all such holders at once, and probes them for later reads.
 
+At first a holder's cost doubled with 4 MiB outstanding, which spread a large read over all five. Its segments are consumed in order, so each one
+from a distant holder on a new connection stopped the output for up to 0.8 s. The cost now doubles with 64 MiB, or follows the measured duration of the holder's
+transfers if that is higher. Alternating `get`s of 1 GiB on one network took 3.2, 4.4 and 4.5 s before, and 2.0, 2.2, 3.0 and 3.7 s after.
+
 ## `restore`
 
 10,000 files of 32 KB, with the whole network on four busy cores:

@@ -9,8 +9,8 @@ use tokio::time::Instant;
 use super::Node;
 use crate::wire::TipRequest;
 
-/// A holder's cost doubles with this many outstanding bytes, which spreads a large read over its holders.
-const DOUBLING_BYTES: f64 = 4_194_304.0;
+/// A holder's cost doubles with this many outstanding bytes, which spreads a large read over near holders.
+const DOUBLING_BYTES: f64 = 67_108_864.0;
 /// Added to each round trip, so that load decides among holders that are all near.
 const SERVICE_TIME: Duration = Duration::from_millis(5);
 /// How long a holder ranks behind the others after one of them has overtaken its transfer.
@@ -26,6 +26,8 @@ pub(crate) struct TransferHistory(Mutex<HistoryState>);
 #[derive(Debug, Default)]
 struct HistoryState {
     outstanding_bytes: u64,
+    /// The smoothed duration of its transfers since it last had none, which shows a limit of the holder itself.
+    transfer_duration: Duration,
     response_time: Option<Instant>,
     overtaken_time: Option<Instant>,
     probe_time: Option<Instant>,
@@ -47,6 +49,9 @@ impl OutstandingBytes {
     pub fn new(node: Arc<Node>, length: u64) -> Self {
         let mut state = node.transfers.0.lock();
         let is_warm = state.outstanding_bytes == 0 && is_recent(state.response_time, WARM_PERIOD);
+        if state.outstanding_bytes == 0 {
+            state.transfer_duration = Duration::ZERO;
+        }
         state.outstanding_bytes += length;
         drop(state);
         Self { node, length, is_warm }
@@ -60,9 +65,11 @@ impl Drop for OutstandingBytes {
 }
 
 impl TransferHistory {
-    /// Records whether a call has left its connection open.
-    pub(super) fn record_end(&self, is_complete: bool) {
-        self.0.lock().response_time = is_complete.then(Instant::now);
+    /// Records the duration of a complete call, which has left its connection open, or `None` for any other.
+    pub(super) fn record_end(&self, duration: Option<Duration>) {
+        let mut state = self.0.lock();
+        state.response_time = duration.map(|_| Instant::now());
+        state.transfer_duration = (3 * state.transfer_duration + duration.unwrap_or(state.transfer_duration)) / 4;
     }
 
     /// Records that a later transfer from another holder was faster.
@@ -76,7 +83,11 @@ pub(super) fn rank_holders(holders: &mut [Arc<Node>]) {
     holders.sort_by_cached_key(|node| {
         let state = node.transfers.0.lock();
         let load_factor = 1.0 + state.outstanding_bytes as f64 / DOUBLING_BYTES;
-        let cost = node.round_trip.get_estimate().map_or(Duration::MAX, |it| (it + SERVICE_TIME).mul_f64(load_factor));
+        let measured_cost = if state.outstanding_bytes > 0 { state.transfer_duration } else { Duration::ZERO };
+        // A further transfer may need a new connection.
+        let compute_cost =
+            |round_trip: Duration| (round_trip + SERVICE_TIME).mul_f64(2.0 * load_factor).max(measured_cost);
+        let cost = node.round_trip.get_estimate().map_or(Duration::MAX, compute_cost);
         let is_slow = is_recent(state.overtaken_time, SLOW_PERIOD);
         (node.is_backing_off(), is_slow, cost, state.outstanding_bytes, node.random_rank)
     });

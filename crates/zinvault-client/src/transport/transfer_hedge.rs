@@ -278,7 +278,7 @@ where
 
     fn finish_call(&mut self, id: usize, result: Result<T, CallError>) -> Option<(Arc<Node>, T)> {
         let call = self.calls.remove(self.calls.iter().position(|call| call.id == id)?);
-        call.node.transfers.record_end(result.is_ok());
+        call.node.transfers.record_end(result.is_ok().then(|| call.start_time.elapsed()));
         let response = match result {
             Ok(response) => response,
             Err(error) => {
@@ -347,7 +347,7 @@ where
         let Some(index) = self.calls.iter().position(is_cancellable) else { return };
         let Call { node, abort_handle, .. } = self.calls.remove(index);
         abort_handle.abort();
-        node.transfers.record_end(false);
+        node.transfers.record_end(None);
         if let Some(winner) = self.calls.iter_mut().find(|call| call.id == winner_id && call.is_trial) {
             winner.is_trial = false;
             node.transfers.record_overtaken();

@@ -91,6 +91,20 @@ async fn nearest_holder_alone_is_asked() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn far_holder_is_used_only_if_the_near_one_is_saturated() {
+    let mut holders = make_unmeasured_nodes(&["near", "far"]);
+    holders[0].round_trip.record_sample(Duration::from_millis(50));
+    holders[1].round_trip.record_sample(Duration::from_millis(400));
+    let _load = OutstandingBytes::new(holders[0].clone(), 190 * BODY_LENGTH);
+    let near_holder = holders[0].clone();
+    for (duration_ms, expected) in [(300, "near"), (2000, "far")] {
+        (0..20).for_each(|_| near_holder.transfers.record_end(Some(Duration::from_millis(duration_ms))));
+        rank_holders(&mut holders);
+        assert_eq!(holders[0].url, expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn slow_link_receives_the_bytes_once() {
     for holders in [make_nodes(&["up"; 5]), make_unmeasured_nodes(&["up"; 5])] {
         let link = SimulatedLink::new(125_000);
@@ -137,7 +151,7 @@ async fn bursts_on_a_shared_slow_link_cause_no_repeated_transfer() {
 #[tokio::test(start_paused = true)]
 async fn silent_holder_costs_its_round_trip_and_is_then_avoided() {
     let (link, holders) = (SimulatedLink::new(1 << 30), make_nodes(&["frozen", "down", "up"]));
-    holders[0].transfers.record_end(true);
+    holders[0].transfers.record_end(Some(ROUND_TRIP));
     let direct_duration = holders[2].round_trip.get_estimate().unwrap() + STEP;
     assert_eq!(link.run_transfer(&holders).await, ("up".into(), ROUND_TRIP + STALL_MARGINS.0 + direct_duration));
     (0..8).for_each(|_| holders[0].record_error(&CallError::Timeout));
