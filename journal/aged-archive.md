@@ -86,6 +86,11 @@ calculated). So deltas are appended until they reach half the snapshot. A delta 
 add 7 MB. That gives 410 deltas and 13 snapshots a day. A peer's request replaces a snapshot that lags by four deltas, so a peer that
 keeps asking raises the writes to about 100 GB.
 
+Two costs remain. Without its deltas, after damage or a downgrade, a restart reads all blocks since the whole snapshot into memory before it
+replays them: up to 32 intervals of 96 MiB instead of one (calculated). A limit on those blocks would discard final blocks on every node after
+a common fault, so the replay has to read them one at a time. And the one task that serves catching-up peers writes the replacement
+snapshot itself, so their block requests wait for that write.
+
 ## Idle volumes
 
 A larger cache would need 5 GB for 2,250 copies. The look-up file has 1.1 MB for each GiB instead. It stores no inner Merkle nodes: a path is

@@ -265,16 +265,20 @@ impl ChainStore {
             checkpoint.as_mut().filter(|_| allows_delta && file_length >= self.min_delta_base_length)
             && checkpoint.append_delta(&self.delta_path, snapshot, file_length)?
         {
-            return Ok(());
+            return self.reserve.refill();
         }
         self.replace_snapshot(&mut checkpoint, snapshot.clone())
     }
 
     /// Replaces a snapshot file that lags by several deltas, so that a peer need not download the blocks of hours.
+    ///
+    /// It makes one attempt for each delta. Otherwise each request would fill a nearly full disk again.
     fn refresh_served_snapshot(&self) -> StoreResult<()> {
         let Some(mut checkpoint) = self.checkpoint.try_lock() else { return Ok(()) };
-        let lagging = checkpoint.as_ref().filter(|it| it.delta_count > MAX_SERVED_LAG_DELTAS);
-        let Some(snapshot) = lagging.map(|it| it.snapshot.clone()) else { return Ok(()) };
+        let lagging = checkpoint.as_mut().filter(|it| it.delta_count > MAX_SERVED_LAG_DELTAS);
+        let Some(lagging) = lagging.filter(|it| it.refresh_delta_count < it.delta_count) else { return Ok(()) };
+        lagging.refresh_delta_count = lagging.delta_count;
+        let snapshot = lagging.snapshot.clone();
         self.replace_snapshot(&mut checkpoint, snapshot)
     }
 

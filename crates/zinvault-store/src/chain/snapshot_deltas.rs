@@ -33,11 +33,13 @@ pub(super) struct Checkpoint {
     /// The deltas that lead to it, and their bytes.
     pub delta_count: u64,
     pub delta_length: u64,
+    /// The `delta_count` at the last attempt to write a whole snapshot for a peer.
+    pub refresh_delta_count: u64,
 }
 
 impl Checkpoint {
     pub fn without_deltas(snapshot: Arc<Snapshot>) -> Self {
-        Self { snapshot, delta_count: 0, delta_length: 0 }
+        Self { snapshot, delta_count: 0, delta_length: 0, refresh_delta_count: 0 }
     }
 
     /// Loads `file` with the deltas at `path` up to the first that is damaged or belongs to another snapshot.
@@ -56,7 +58,11 @@ impl Checkpoint {
                 let (anchor, state) = (file.info.anchor.clone(), file.load_state(genesis, [])?);
                 Ok(Self::without_deltas(Snapshot { anchor, state }.into()))
             }
-            state => Ok(Self { snapshot: Snapshot { anchor, state: state? }.into(), delta_count, delta_length }),
+            state => Ok(Self {
+                delta_count,
+                delta_length,
+                ..Self::without_deltas(Snapshot { anchor, state: state? }.into())
+            }),
         }
     }
 
@@ -82,7 +88,7 @@ impl Checkpoint {
             file.write_bytes(offset, part)?;
             zinvault_fs::sync_data(file.as_file()).with_path("sync", path)?;
         }
-        *self = Self { snapshot: snapshot.clone(), delta_count: self.delta_count + 1, delta_length: length };
+        (self.snapshot, self.delta_count, self.delta_length) = (snapshot.clone(), self.delta_count + 1, length);
         Ok(true)
     }
 }

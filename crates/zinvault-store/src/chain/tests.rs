@@ -302,3 +302,80 @@ fn restart_begins_at_the_last_intact_delta_and_peers_get_a_recent_whole_snapshot
     write_snapshots(&mut store, 10..=10);
     assert_eq!(assert_restart_height(10).get_snapshot_height(), 9);
 }
+
+/// Writes the snapshot at `height` as a delta if the store has a snapshot file, however short that is.
+fn write_delta(fixture: &Fixture, store: &mut ChainStore, height: usize) {
+    store.min_delta_base_length = 0;
+    if let Some(file) = store.snapshots.write().front_mut() {
+        Arc::get_mut(file).unwrap().info.length = 1 << 30;
+    }
+    store.apply_write(&StoreWrite::Snapshot(fixture.build_snapshot(height))).unwrap();
+}
+
+#[test]
+fn failed_snapshot_for_a_peer_is_retried_only_after_the_next_delta() {
+    let fixture = Fixture::new(6);
+    let (mut store, _) = fixture.open_store(None);
+    fixture.finalize_blocks(&store, 1..=6);
+    (1..=5).for_each(|height| write_delta(&fixture, &mut store, height));
+    let get_served_height =
+        |store: &ChainStore| store.read_snapshot_info().unwrap().unwrap().anchor.proof.header.height;
+    let temporary_path = fixture.directory.path().join("snapshot.tmp");
+    std::fs::create_dir(&temporary_path).unwrap();
+    assert_eq!(get_served_height(&store), 1);
+    std::fs::remove_dir(&temporary_path).unwrap();
+    assert_eq!(get_served_height(&store), 1);
+    write_delta(&fixture, &mut store, 6);
+    assert_eq!(get_served_height(&store), 6);
+}
+
+#[test]
+fn delta_refills_the_reserve() {
+    let fixture = Fixture::new(2);
+    let (mut store, _) = fixture.open_store(None);
+    fixture.finalize_blocks(&store, 1..=2);
+    write_delta(&fixture, &mut store, 1);
+    let get_reserve_length = || fixture.directory.path().join("reserve").metadata().unwrap().len();
+    let full_length = get_reserve_length();
+    assert!(store.free_space().unwrap() && get_reserve_length() < full_length);
+    write_delta(&fixture, &mut store, 2);
+    assert_eq!((store.get_snapshot_height(), get_reserve_length()), (1, full_length));
+}
+
+#[test]
+fn any_truncation_or_damage_of_the_deltas_restores_the_same_chain_despite_pruning() {
+    let fixture = Fixture::new(140);
+    let (mut store, _) = fixture.open_store(Some(1));
+    (1..=140).for_each(|height| fixture.finalize_blocks(&store, height..=height));
+    [60, 100, 130, 139].into_iter().for_each(|height| write_delta(&fixture, &mut store, height));
+    while store.free_space().unwrap() {}
+    drop(store);
+    let delta_path = fixture.directory.path().join("snapshot-deltas");
+    let (deltas, mut restart_heights) = (std::fs::read(&delta_path).unwrap(), std::collections::BTreeSet::new());
+    for offset in (0..deltas.len()).step_by(deltas.len() / 16) {
+        let mut damaged = deltas.clone();
+        damaged[offset] ^= 1;
+        for bytes in [&deltas[..offset], &damaged] {
+            std::fs::write(&delta_path, bytes).unwrap();
+            let (_, StoredChain { snapshot, final_blocks, .. }) = fixture.open_store(Some(1));
+            let state = &snapshot.unwrap().state;
+            let height = state.height() as usize;
+            assert_eq!(state.encode_snapshot(), fixture.build_snapshot(height).state.encode_snapshot());
+            assert_eq!(height + final_blocks.len(), 140);
+            restart_heights.insert(height);
+        }
+    }
+    assert_eq!(restart_heights, [60, 100, 130].into());
+}
+
+#[test]
+#[should_panic(expected = "known issue: a restart holds")]
+fn restart_after_a_damaged_delta_holds_the_blocks_of_few_snapshot_intervals_in_memory() {
+    let fixture = Fixture::new(32);
+    let (mut store, _) = fixture.open_store(None);
+    fixture.finalize_blocks(&store, 1..=32);
+    (1..=32).for_each(|height| write_delta(&fixture, &mut store, height));
+    std::fs::write(fixture.directory.path().join("snapshot-deltas"), [1; 100]).unwrap();
+    let interval_count = fixture.open_store(None).1.final_blocks.len();
+    assert!(interval_count <= 4, "known issue: a restart holds the blocks of {interval_count} intervals in memory");
+}

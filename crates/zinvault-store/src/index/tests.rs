@@ -181,3 +181,52 @@ fn damaged_pages_of_a_large_index_fail_only_their_range_until_it_is_restored() {
         assert!(index.find_damaged_range().is_none() && scan_all(&index).unwrap() == entries);
     }
 }
+
+#[test]
+fn random_damage_repairs_merges_and_restarts_never_hide_an_entry() {
+    let (mut rng, directory) = (ChaCha8Rng::seed_from_u64(4), tempfile::tempdir().unwrap());
+    let mut volumes = vec![(0, Vec::from_iter((0..140_000).map(|_| FileKey(rng.random()))))];
+    let mut index = FileIndex::open(directory.path()).unwrap();
+    let mut model = BTreeSet::from_iter(list_entries(0, 0, &volumes[0].1));
+    let list_range = |model: &BTreeSet<IndexEntry>, keys: &RangeInclusive<FileKey>| {
+        let entries = model.range(IndexEntry { key: *keys.start(), volume_id: 0, deal_index: 0 }..);
+        Vec::from_iter(entries.copied().take_while(|entry| entry.key <= *keys.end()))
+    };
+    for volume_id in 1..60 {
+        index.fill_gaps(&volumes).and_then(|()| index.flush()).unwrap();
+        match rng.random_range(0..6) {
+            0 => {
+                let runs = index.contents.read().runs.clone();
+                let path = &runs[rng.random_range(0..runs.len())].path;
+                let mut bytes = std::fs::read(path).unwrap();
+                let page_count = bytes.len() / 4096;
+                let page_index = [0, 1, page_count / 2, page_count / 2 + 1, page_count - 1][rng.random_range(0..5)];
+                bytes[page_index % page_count * 4096..][..100].fill(7);
+                std::fs::write(path, bytes).unwrap();
+            }
+            1 => index = FileIndex::open(directory.path()).unwrap(),
+            2 => drop(index.compact(|| false)),
+            3 => {
+                volumes.push((volume_id, Vec::from_iter((0..30_000).map(|_| FileKey(rng.random())))));
+                model.extend(list_entries(volume_id, 0, &volumes[volumes.len() - 1].1));
+            }
+            _ => {
+                if let Some(keys) = index.find_damaged_range() {
+                    index.insert_entries(&list_range(&model, &keys)).unwrap();
+                    index.mark_range_restored(&keys).unwrap();
+                }
+            }
+        }
+        index.fill_gaps(&volumes).unwrap();
+        let reset_count = index.get_reset_count();
+        for first_key in [0, u64::MAX / 2 - (1 << 56), u64::MAX - (1 << 56)].repeat(20) {
+            let first_key = first_key + rng.random_range(0..1 << 56);
+            let keys = FileKey(first_key)..=FileKey(first_key.saturating_add(1 << 53));
+            match index.scan(keys.clone(), |_| true) {
+                _ if index.get_reset_count() != reset_count => break,
+                Ok(entries) => assert_eq!(entries, list_range(&model, &keys)),
+                Err(_) => assert!(index.find_damaged_range().is_some()),
+            }
+        }
+    }
+}
