@@ -50,7 +50,7 @@ A grinder with a fifth of the weight got 32.9% of 8,956 blocks, and 35.3% in the
 ## What needed care
 
 - **Releases without the mesh ban a peer for unknown messages.** A probe is therefore an ordinary ping with a marked nonce, which they answer as any other. In
-  a rolling upgrade of 20 real nodes, no message was rejected. But a node that was rolled back banned four peers, which had not noticed its restart. Floods now go only over a connection whose link revision is known.
+  a rolling upgrade of 20 real nodes, no message was rejected. But a node that was rolled back banned four peers, which had not noticed its restart. Floods now go only over a connection whose link revision is known. In a second run, the node rejected 67 messages and banned nobody.
 - **Deals and seals leave gossip**, which pays for the mesh: at the peak a node handles fewer messages than before. Nodes without the mesh would then pull every batch, so the
   distance to the nearest one travels in the probe replies, and authors gossip while there is one. Any peer can force that, at the old cost.
 - **Scores can be faked by echoing.** A first design credited a link for timely duplicates, and judged the mesh by what links had delivered. A nearest peer could
