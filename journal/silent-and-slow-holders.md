@@ -12,9 +12,12 @@ volume was skipped while a record was overdue, and active again as soon as it ha
 - Silence is judged by the measured round trip. A refusal is cheap and ends with the next answer, so it comes after about a second. A report
   charges an honest holder too, so it takes 3 s and a newly final block. Without that block, a partition would close every volume when it ends.
 - Slowness is relative to the median of the other probed operators and the prober. An absolute limit would make all operators on one busy machine accuse each other.
+- A report of slowness also needs a slow disk, or a delay beyond the round trip of the longest permitted link. A lesser delay causes only refusals.
 - Only a slow disk makes an operator withdraw by itself, with `SetDiskFull`. That is the only record which also ends its standby copies. Queue delay or a
   lagging tip would make the busiest operators withdraw in an overload, one after another, and each would spend its budget for disruptions.
 - A sender hedges after the mean time of its acknowledgements plus the greatest of that mean, four deviations, and twice the transmission time.
+  That applies to files of up to 256 KiB, since a larger duplicate costs a slow uplink too much. During a longer transfer the sender checks that its entry holder
+  still answers, which removed simulated waits of 50 to 117 s.
 
 ## Results
 
@@ -41,6 +44,24 @@ a minute, a tenth of the operators hit, three alternating runs, also before the 
 **The p99 at a fault's onset did not improve.** More than 1% of that window's deals are already recorded when the fault is noticed, and
 no record of version 4 frees them before `release_ms`. A second deal for the same bytes would be charged twice if the holder returned. So these rows need
 [release on a report](release-on-report.md).
+
+With the near mesh, the simulated p99 at the onset is 9.8 to 22.1 s with 10% frozen, and 24.0 to 27.2 s with 20%. With 30% of 60 operators frozen it is 98 s, and 107 s
+without probes. On links of 0 to 2 s with 10% frozen it is 80 s, and 76 s without probes (one seed each).
+
+**A lasting slow disk no longer shows.** With ten real operators, one of them with syncs of 1.5 s, the p99 is 5.3 s in the first 40 s and 5.1 s in the next, against 4.8 s before (one run).
+At the onset, a slow disk can still cost 12 s, because the executor publishes a view only after three serial syncs. Publishing earlier needs an engine that knows which of its signatures are durable.
+
+**Honest operators pay for reports.** A report charges its reporter too. With 6 of 60 operators frozen on slow links, 23 lost an open volume for a while, and 6 without probes.
+
+**False reports**, as operators of 60 that were charged, in two simulated seeds. Without probes there are none (one seed).
+
+| | any outlier is reported | present threshold |
+| --- | --- | --- |
+| half the needed CPU | 17; 23 | 0; 2 |
+| the longest link goes from 0.2 to 2 s at once | 49; 54 | 23; 33 |
+
+The threshold may cost latency. In two pairs of real runs with a fifth of 30 operators slow, the onset's p99 was 28.4 and 11.1 s with it, and 17.1 and 10.9 s
+on an earlier commit without it. The cause of the remaining false reports is unknown.
 
 ## Not built
 

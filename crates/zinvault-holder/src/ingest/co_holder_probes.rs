@@ -90,6 +90,9 @@ struct Peer {
     is_slow: bool,
     /// The time for which it has been slow, less the recovery.
     slow_ms: u64,
+    /// Whether its disk is slow, or its delay exceeds a round trip on the longest permitted link. An overload or a
+    /// longer link delays an honest operator by less, so that causes refusals and no report.
+    is_at_fault: bool,
 }
 
 impl Peer {
@@ -130,7 +133,7 @@ impl Peer {
                 self.has_been_unanswered(context, self.get_report_delay_ms(context))
                     && self.unanswered.is_some_and(is_passed)
             }
-            false => self.is_slow && self.slow_ms >= MIN_REPORT_MS,
+            false => self.is_at_fault && self.slow_ms >= MIN_REPORT_MS,
         }
     }
 }
@@ -279,7 +282,10 @@ impl CoHolderProbes {
         for (index, peer) in self.peers.values_mut().enumerate() {
             let mut others = delays_ms.clone();
             let delay_ms = others.swap_remove(index);
+            let excess_ms = delay_ms.saturating_sub(context.parameters().delay_bound_ms.saturating_mul(2));
+            let is_at_fault = is_outlier(excess_ms.max(peer.sync_ms.unwrap_or(0)), others.clone());
             peer.is_slow = self.can_avoid_slow_holders && !peer.is_silent(context) && is_outlier(delay_ms, others);
+            peer.is_at_fault = peer.is_slow && is_at_fault;
             peer.slow_ms = match peer.is_slow {
                 true => peer.slow_ms.saturating_add(elapsed_ms).min(MIN_REPORT_MS),
                 false => peer.slow_ms.saturating_sub(elapsed_ms.div_ceil(RECOVERY_DIVISOR)),

@@ -197,6 +197,14 @@ fn co_holder_on_the_slowest_link_is_not_avoided() {
 }
 
 #[test]
+fn co_holder_whose_link_becomes_longer_within_the_delay_bound_is_not_reported() {
+    let mut fixture = ProbedVolume::start(10, Behavior::default());
+    fixture.co_holder = Behavior { round_trip_ms: 2_500, ..Behavior::default() };
+    fixture.run_for(30_000);
+    assert_eq!(fixture.reported_ids, [].into());
+}
+
+#[test]
 fn operator_with_a_slow_disk_withdraws_and_returns() {
     let mut fixture = ProbedVolume::start(10, Behavior::default());
     fixture.set_own_sync_time(1_000);
