@@ -104,6 +104,9 @@ Twelve requests for each holder were the limit there. With full volumes, 64 MiB 
 20 minutes need 1 Gbit/s. The first window compared each response with its own holder's fastest. A holder that started under congestion took the
 queue for its distance, and a test with other holders found the window at 34 MB on a link of 100 Mbit/s. Now the fastest of all bounds it too.
 
+With two of 14 operators frozen and about 100 volumes, the backfill took 20 s, against 1.7 s in the previous release: a round waited for the
+timeout of each holder's first request. It now ends soon after the last holder that has ever answered. One that stops midway still costs a timeout.
+
 The entries of a lost page cannot be derived locally, since catalog entries are covered without one. They are copied from two operators that agree,
 with the existing request, and are therefore not verified against the ledger. A page of a very small run spans most keys, and still empties the index.
 

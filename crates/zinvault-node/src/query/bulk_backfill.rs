@@ -114,6 +114,13 @@ impl<'a> Schedule<'a> {
         None
     }
 
+    /// Returns how long to wait for the last requests, if some holder has answered and none of theirs ever has.
+    fn get_tail_timeout(&self) -> Option<Duration> {
+        let is_silent_or_idle = |holder: &ActiveHolder| holder.min_latency.is_none() || holder.request_count == 0;
+        let is_tail = self.waiting_holder_ids.is_empty() && self.active_holders.values().all(is_silent_or_idle);
+        (is_tail && self.min_latency < Duration::MAX).then(|| 2 * self.min_latency + DISTANCE_MARGIN)
+    }
+
     /// The window doubles in a round trip of timely responses, and halves in one of late responses or failures.
     fn finish_fetch(&mut self, fetch: Fetch, result: FetchResult) {
         let holder = self.active_holders.get_mut(&fetch.holder_id).expect("a holder with requests stays active");
@@ -162,7 +169,9 @@ pub(super) async fn fill_from_holders(context: &Arc<NodeContext>, state: &State,
                 }
             });
         }
-        let Some(Ok((fetch, result, keys))) = tasks.join_next().await else { break };
+        // The caller asks the other holders for the volumes that a silent one was asked for.
+        let next = tokio::time::timeout(schedule.get_tail_timeout().unwrap_or(Duration::MAX), tasks.join_next());
+        let Ok(Some(Ok((fetch, result, keys)))) = next.await else { break };
         schedule.finish_fetch(fetch, result);
         batch_key_count += keys.as_ref().map_or(0, Vec::len);
         batch.extend(keys.map(|keys| (fetch.volume_id, keys)));
@@ -232,6 +241,25 @@ mod tests {
         assert!(missing_count == 0 && max_bytes >= MAX_WINDOW_BYTES, "{missing_count} missing, {max_bytes} bytes");
         let (missing_count, max_bytes) = run_schedule(|_, byte_count| respond_at_rate(byte_count, 12_500));
         assert!(missing_count == 0 && max_bytes < 2_000 * 12_500, "{missing_count} missing, {max_bytes} bytes");
+    }
+
+    #[test]
+    fn wait_for_a_silent_holder_is_limited_once_all_others_have_finished() {
+        let state = build_state_with_full_volumes(&build_genesis(Parameters::production(), 50, 1), 300);
+        let volume_ids = state.list_client_deal_counts().map(|(volume_id, _)| volume_id).collect();
+        let mut schedule = Schedule::new(&state, volume_ids, (0..50).map(derive_operator_id).collect());
+        let (silent_fetch, mut in_flight) = (schedule.start_fetch().unwrap(), VecDeque::new());
+        loop {
+            in_flight.extend(std::iter::from_fn(|| schedule.start_fetch()));
+            let Some(fetch) = in_flight.pop_front() else { break };
+            if schedule.min_latency == Duration::MAX || schedule.active_holders[&fetch.holder_id].min_latency.is_some()
+            {
+                assert_eq!(schedule.get_tail_timeout(), None);
+            }
+            schedule.finish_fetch(fetch, respond_at_rate(0, 1));
+        }
+        assert_eq!(schedule.in_flight_bytes, silent_fetch.byte_count);
+        assert_eq!(schedule.get_tail_timeout(), Some(Duration::from_millis(900)));
     }
 
     #[test]
