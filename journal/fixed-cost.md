@@ -39,5 +39,5 @@ points of small order and their non-canonical encodings. A single signature gain
 
 ## What stands in the way
 
-Signatures. `curve25519-dalek` has an AVX-512 IFMA backend, chosen at run time, which is compiled only with `--cfg curve25519_dalek_backend="avx512"`. With the cache, it
+Signatures. `curve25519-dalek` has an AVX-512 IFMA backend, chosen at run time, which is compiled only with `--cfg curve25519_dalek_backend="avx512"`, which `.cargo/config.toml` sets. With the cache, it
 takes 13 us instead of 20 in a batch of 16, 10 instead of 15 in one of 450, and 29 instead of 46 alone (measured). Beyond that, only fewer signatures help: aggregates, or fewer voters in a round.
