@@ -82,3 +82,6 @@ without it, and start the next refresh after 200 ms. The bound of 500 ms stays, 
 
 A hit of 32 KB takes about 45 µs of CPU: 48% kernel, 21% libc (mostly `malloc`), and 31% hyper, axum and this code. The cache's own look-ups are 2%.
 nginx uses `sendfile`, and allocates almost nothing. Another allocator would change how nodes return memory, and was not tried.
+
+That profile is from four cores. On 16 a hit takes 57 to 88 µs, and the gateway reaches 37% to 56% of nginx. Each request takes the mutex of the HTTP server's
+connection table about seven times, and two shared semaphores or locks here. Contention for those is the likely cause, but was not profiled.

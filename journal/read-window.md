@@ -64,8 +64,9 @@ In the last runs, 1.5 s passed before the first file, 0.8 s while the window ope
 
 ## What stands in the way
 
-- A `restore` begins with about eight round trips in sequence for the checkpoint, the account and the catalog.
+- A `restore` begins with round trips in sequence for the checkpoint, the account and the catalog. They take 1.2 to 1.5 s of the 4 s that 2,500 files a second allow for 10,000.
 - Each receipt needs a look-up at a third of the operators. With 600, that is about 38 KB for each file (calculated), which the window does not count. A catalog that records each deal's volume would avoid it.
+- A `restore` of 8 KB files receives 3.6 KB more for each. Receipts, look-ups and HTTP headers are the likely parts; they were not counted separately.
 - A small file is one request on its own connection. A request for many would save most of the CPU and the handshakes.
 - A first read from a holder without an open connection takes a handshake too, and so does the next holder after a silent one.
 - Segments that are in flight are not withdrawn. If a link becomes a hundred times slower during a large read, they can reach their timeout, and the read fails.
