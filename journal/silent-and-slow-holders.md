@@ -10,7 +10,7 @@ volume was skipped while a record was overdue, and active again as soon as it ha
 
 - Holders of open volumes probe each other. The probe is an offer without deals, which fe01e26 also answers.
 - Silence is judged by the measured round trip. A refusal is cheap and ends with the next answer, so it comes after about a second. A report
-  charges an honest holder too, so it takes 3 s and a newly final block. Without that block, a partition would close every volume when it ends.
+  charges an honest holder too, so it takes 4.4 s and a newly final block. Without that block, a partition would close every volume when it ends.
 - Slowness is relative to the median of the other probed operators and the prober. An absolute limit would make all operators on one busy machine accuse each other.
 - A report of slowness also needs a slow disk, or a delay beyond the round trip of the longest permitted link. A lesser delay causes only refusals.
 - Only a slow disk makes an operator withdraw by itself, with `SetDiskFull`. That is the only record which also ends its standby copies. Queue delay or a
@@ -61,7 +61,10 @@ At the onset, a slow disk can still cost 12 s, because the executor publishes a 
 | the longest link goes from 0.2 to 2 s at once | 49; 54 | 23; 33 |
 
 The threshold may cost latency. In two pairs of real runs with a fifth of 30 operators slow, the onset's p99 was 28.4 and 11.1 s with it, and 17.1 and 10.9 s
-on an earlier commit without it. The cause of the remaining false reports is unknown.
+on an earlier commit without it.
+
+Silence was also reported after 3 s, although a permitted round trip takes up to 4 s. A test with a link that grows to that length showed the false report. A
+report now waits 4.4 s. The table predates that change, and the simulation was not repeated.
 
 ## Not built
 

@@ -20,7 +20,7 @@ const PROBE_INTERVAL_MS: u64 = 250;
 const ACTIVITY_UNITS: u64 = 6;
 /// A co-holder is silent if it has not answered for this long, plus twice its smoothed round trip.
 const SILENCE_MARGIN_MS: u64 = 400;
-/// It is reported after twice that time, but at least this.
+/// It is reported after twice that time, but at least this, and never within a round trip of the longest permitted link.
 const MIN_REPORT_MS: u64 = 3_000;
 /// A first answer needs a dial, and so up to this many link delays.
 const DIAL_DELAY_COUNT: u64 = 8;
@@ -114,7 +114,8 @@ impl Peer {
 
     fn get_report_delay_ms(&self, context: &Context) -> u64 {
         let factor = if self.round_trip_ms.is_some() { 2 } else { 1 };
-        self.get_silence_delay_ms(context).saturating_mul(factor).max(MIN_REPORT_MS)
+        let max_round_trip_ms = context.parameters().delay_bound_ms.saturating_mul(2).saturating_add(SILENCE_MARGIN_MS);
+        self.get_silence_delay_ms(context).saturating_mul(factor).max(MIN_REPORT_MS).max(max_round_trip_ms)
     }
 
     fn has_been_unanswered(&self, context: &Context, duration_ms: u64) -> bool {

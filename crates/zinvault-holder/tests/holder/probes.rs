@@ -137,7 +137,8 @@ fn unused_volume_of_a_frozen_co_holder_refuses_within_a_few_round_trips_and_is_r
     fixture.assert_unaffected();
 
     fixture.co_holder = FROZEN;
-    fixture.run_for(4_000);
+    // The longest permitted round trip is 4 s.
+    fixture.run_for(5_250);
     assert_eq!(fixture.reported_ids, [fixture.co_holder_id].into());
 }
 
@@ -199,7 +200,7 @@ fn co_holder_on_the_slowest_link_is_not_avoided() {
 #[test]
 fn co_holder_whose_link_becomes_longer_within_the_delay_bound_is_not_reported() {
     let mut fixture = ProbedVolume::start(10, Behavior::default());
-    fixture.co_holder = Behavior { round_trip_ms: 2_500, ..Behavior::default() };
+    fixture.co_holder = Behavior { round_trip_ms: 4_000, ..Behavior::default() };
     fixture.run_for(30_000);
     assert_eq!(fixture.reported_ids, [].into());
 }
