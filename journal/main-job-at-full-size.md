@@ -10,7 +10,7 @@ look-ups and certificates grows with the number of voters, and 100 operators at 
 
 600 operators and 400 observers ran on 125 virtual hosts of 8 cores, and 60 gateways with their own accounts on 20 hosts of 4 cores.
 [Performance](../docs/performance.md#1000-nodes) has the commands. A load has 15 s at 2,000 uploads a minute and then the peak, and a table starts 5 s into the peak.
-Commit 90ee085 is the protocol code of fe01e26 with the new link models. Every run had no violation.
+Commit 90ee085 is the protocol code of fe01e26 with the new link models, and with clients that already rank nodes by their round trips. Every run had no violation.
 
 Two measurements had to be corrected first:
 
@@ -50,6 +50,25 @@ on the sphere; 90ee085 had 2.7%. A run of 50 s has only about 120 blocks. No hei
 
 The changes were not measured one by one at this size. Their own entries have the smaller runs: [stale batches](stale-batches.md), [data connections](data-connections.md),
 [near mesh](near-mesh.md), [prompt records](prompt-records.md), [sealing on arrival](sealing-on-arrival.md), [pushed receipts](pushed-receipts.md) and [the early transfer](early-transfer.md).
+
+## A small network gains nothing clear
+
+Old and new ran alternately on one machine of 32 cores, three times each, with no violation. The figures are those of the second phase.
+
+```sh
+scripts/load-test.sh --operators 40 --clients 1000 --gateways 2 --profile production --link-delay-ms 200 --client-delay-ms 200 -- \
+    --phases 500:15,20000:25 --mean-size 8000 --connections 4000
+```
+
+| links | commit | p50 | p99 | cores of all nodes |
+| --- | --- | --- | --- | --- |
+| independent | fe01e26 | 4.36, 4.67, 4.49 | 5.55, 5.96, 6.91 | 12.1, 12.0, 10.9 |
+| | bf59a32 | 4.24, 4.38, 3.74 | 6.19, 6.21, 5.04 | 13.1, 13.5, 14.3 |
+| sphere | 90ee085 | 5.18, 4.51, 5.14 | 6.91, 6.45, 6.53 | 12.4, 13.3, 11.6 |
+| | bf59a32 | 4.98, 4.96, 4.76 | 6.05, 5.94, 7.41 | 15.9, 16.2, 16.2 |
+
+The ranges of the p99 overlap, and the new commit uses 13% to 28% more CPU. The likely reason is that 40 voters already send to each other directly and files of 8 KB
+need little sealing, so only the pace remains; that was not traced. On the sphere the machine's host was contended, and more so in the new commit's runs.
 
 ## What stands in the way
 
