@@ -36,6 +36,13 @@ pub trait Layout: Sized {
     fn read_layout(version: ProtocolVersion, reader: &mut impl Read) -> Result<Self>;
 }
 
+/// The fields that version 5 adds to a type and to the types in it. They follow the encoding of version 4.
+trait Version5Fields {
+    fn write_version5_fields(&self, version: ProtocolVersion, writer: &mut impl Write) -> Result<()>;
+
+    fn read_version5_fields(&mut self, version: ProtocolVersion, reader: &mut impl Read) -> Result<()>;
+}
+
 /// Makes Borsh write a value's encoding in one version.
 pub(crate) struct InVersion<'a, T>(pub(crate) ProtocolVersion, pub(crate) &'a T);
 
@@ -56,13 +63,30 @@ macro_rules! read_fields {
 /// initial value. That value may depend on the listed fields. A type that version 1 lacks omits that part.
 ///
 /// Version 3 has the Borsh encoding. The fields that version 4 adds follow it, and are marked `#[borsh(skip)]`, so only
-/// a type that no other one contains can gain any.
+/// a type that no other one contains can gain any. Those of version 5 are marked likewise, and any type can gain them:
+/// `within` lists the fields of the Borsh encoding whose types have some.
 macro_rules! define_layouts {
     ($($type:ident {
         $(version1 { $($field1:ident),* } lacks $lacked1:tt)?
         version2 { $($field2:ident),* } lacks $lacked2:tt
         $(version4 adds { $($field4:ident),* })?
+        $(version5 adds { $($field5:ident),* $(,)? } $(within { $($container5:ident),* })?)?
     })*) => {$(
+        #[allow(unused_variables, reason = "most types gain no field")]
+        impl Version5Fields for $type {
+            fn write_version5_fields(&self, version: ProtocolVersion, writer: &mut impl Write) -> Result<()> {
+                $($(self.$field5.write_layout(version, writer)?;)*
+                $($(self.$container5.write_version5_fields(version, writer)?;)*)?)?
+                Ok(())
+            }
+
+            fn read_version5_fields(&mut self, version: ProtocolVersion, reader: &mut impl Read) -> Result<()> {
+                $($(self.$field5 = Layout::read_layout(version, reader)?;)*
+                $($(self.$container5.read_version5_fields(version, reader)?;)*)?)?
+                Ok(())
+            }
+        }
+
         impl Layout for $type {
             fn write_layout(&self, version: ProtocolVersion, writer: &mut impl Write) -> Result<()> {
                 match version {
@@ -71,16 +95,20 @@ macro_rules! define_layouts {
                     _ => { $(self.$field2.write_layout(version, writer)?;)* }
                 }
                 $(if version >= 4 { $(self.$field4.write_layout(version, writer)?;)* })?
+                if version >= 5 {
+                    self.write_version5_fields(version, writer)?;
+                }
                 Ok(())
             }
 
             fn read_layout(version: ProtocolVersion, reader: &mut impl Read) -> Result<Self> {
                 match version {
                     3.. => {
-                        let value = Self::deserialize_reader(reader)?;
-                        $(if version >= 4 {
-                            return Ok(Self { $($field4: Layout::read_layout(version, reader)?,)* ..value });
-                        })?
+                        let mut value = Self::deserialize_reader(reader)?;
+                        $(if version >= 4 { $(value.$field4 = Layout::read_layout(version, reader)?;)* })?
+                        if version >= 5 {
+                            value.read_version5_fields(version, reader)?;
+                        }
                         Ok(value)
                     }
                     $(1 => read_fields!(version, reader, [$($field1),*], $lacked1 $lacked2),)?
@@ -143,6 +171,8 @@ define_layouts! {
             expiry_lag_ms: 0,
         }
         version4 adds { expiry_lag_ms }
+        version5 adds {
+        }
     }
 
     Account {
@@ -190,6 +220,8 @@ define_layouts! {
             long_term_estimate: Default::default(),
         }
         version4 adds { long_term_estimate }
+        version5 adds {
+        }
     }
 
     Usage {
@@ -243,6 +275,8 @@ define_layouts! {
             standby_grace_count, has_extra_standby, standby_replicas, salvaged_copies, time_disputes, min_removal_ms,
             group_saved_proofs
         }
+        version5 adds {
+        } within { appends, replicas }
     }
 
     Append {
@@ -386,5 +420,25 @@ impl<T: Layout> Layout for Vec<T> {
 
     fn read_layout(version: ProtocolVersion, reader: &mut impl Read) -> Result<Self> {
         (0..u32::deserialize_reader(reader)?).map(|_| T::read_layout(version, reader)).collect()
+    }
+}
+
+impl<T: Version5Fields> Version5Fields for Vec<T> {
+    fn write_version5_fields(&self, version: ProtocolVersion, writer: &mut impl Write) -> Result<()> {
+        self.iter().try_for_each(|item| item.write_version5_fields(version, writer))
+    }
+
+    fn read_version5_fields(&mut self, version: ProtocolVersion, reader: &mut impl Read) -> Result<()> {
+        self.iter_mut().try_for_each(|item| item.read_version5_fields(version, reader))
+    }
+}
+
+impl<T: Version5Fields + Clone> Version5Fields for Arc<T> {
+    fn write_version5_fields(&self, version: ProtocolVersion, writer: &mut impl Write) -> Result<()> {
+        T::write_version5_fields(self, version, writer)
+    }
+
+    fn read_version5_fields(&mut self, version: ProtocolVersion, reader: &mut impl Read) -> Result<()> {
+        Self::make_mut(self).read_version5_fields(version, reader)
     }
 }

@@ -47,6 +47,7 @@ pub mod version;
 pub mod version1;
 pub mod version2;
 mod version3;
+mod version4;
 pub mod volume;
 pub mod voters;
 pub mod withholding;

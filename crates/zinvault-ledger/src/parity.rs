@@ -214,7 +214,7 @@ impl Volume {
 
     /// Returns whether a replacement can fetch or decode the volume, so that its deadline runs. Every node has
     /// the founding file.
-    pub(crate) fn has_repair_source(&self) -> bool {
+    pub fn has_repair_source(&self) -> bool {
         self.is_founding() || self.parity.coverage.is_some() || self.has_live_source()
     }
 

@@ -1,6 +1,6 @@
-//! Every rule in which protocol versions 2, 3 and 4 differ. Version 1 has the values of version 2.
+//! Every rule in which protocol versions 2 to 5 differ. Version 1 has the values of version 2.
 //!
-//! Other code reads a row, and never compares a version with 2, 3 or 4. A row is a number, a flag, or a function whose
+//! Other code reads a row, and never compares a version with 2 to 5. A row is a number, a flag, or a function whose
 //! old form lies in [`crate::version2`]. Fields are listed in `layout`, and records in `version2::records`.
 
 use crate::parameters::Parameters;
@@ -16,23 +16,28 @@ macro_rules! select_last {
     ($only:expr) => {
         $only
     };
-    ($first:expr, $last:expr) => {
-        $last
+    ($first:expr, $($later:expr),+) => {
+        select_last!($($later),+)
     };
 }
 
-/// Each row is `name: type = value in version 2 => value in version 3 => value in version 4;`. Without the last
-/// value, version 4 has that of version 3.
+/// Each row is `name: type = value in version 2 => value in version 3 => value in version 4, version5 = value;`. A
+/// version without a value has that of the one before it.
 macro_rules! define_rules {
-    ($($(#[$documentation:meta])* $visibility:vis $name:ident: $type:ty = $old:expr => $new:expr $(=> $newest:expr)?;)*) => {
+    ($(
+        $(#[$documentation:meta])* $visibility:vis $name:ident: $type:ty =
+        $value2:expr $(=> $value3:expr $(=> $value4:expr)?)? $(, version5 = $value5:expr)?;
+    )*) => {
         /// The rules of one protocol version.
         pub struct Rules {
             $($(#[$documentation])* $visibility $name: $type,)*
         }
 
-        static VERSION_2: Rules = Rules { $($name: $old,)* };
-        static VERSION_3: Rules = Rules { $($name: $new,)* };
-        static VERSION_4: Rules = Rules { $($name: select_last!($new $(, $newest)?),)* };
+        static VERSION_2: Rules = Rules { $($name: $value2,)* };
+        static VERSION_3: Rules = Rules { $($name: select_last!($value2 $(, $value3)?),)* };
+        static VERSION_4: Rules = Rules { $($name: select_last!($value2 $(, $value3 $(, $value4)?)?),)* };
+        static VERSION_5: Rules =
+            Rules { $($name: select_last!($value2 $(, $value3 $(, $value4)?)? $(, $value5)?),)* };
     };
 }
 
@@ -167,7 +172,8 @@ impl Rules {
         match version {
             ..=2 => &VERSION_2,
             3 => &VERSION_3,
-            _ => &VERSION_4,
+            4 => &VERSION_4,
+            _ => &VERSION_5,
         }
     }
 }

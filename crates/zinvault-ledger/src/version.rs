@@ -4,7 +4,7 @@
 pub type ProtocolVersion = u8;
 
 /// The version of new networks, and the one to which older networks upgrade.
-pub const PROTOCOL_VERSION: ProtocolVersion = 4;
+pub const PROTOCOL_VERSION: ProtocolVersion = 5;
 
 /// Data belongs to a protocol version that this release does not execute.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]

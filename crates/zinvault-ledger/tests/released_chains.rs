@@ -1,6 +1,7 @@
-//! Replays chains that commits 223d6c2, 09a35f1 and 0e3fdce recorded from random records and outages.
+//! Replays chains that commits 223d6c2, 09a35f1, 0e3fdce and fe01e26 recorded from random records and outages.
 //!
-//! A failure means that this code would leave a network that still runs version 1, 2 or 3. Never record the chains again.
+//! A failure means that this code cannot replay a stored chain, or would leave a network of version 4.
+//! Never record the chains again.
 
 use std::collections::HashSet;
 use std::path::PathBuf;
@@ -71,4 +72,11 @@ fn chains_of_version_3_replay_with_identical_commitments() {
     for name in ["random-records.bin", "upgraded.bin", "withheld-demand.bin"] {
         assert!(replay_chain(&format!("version3-chains/{name}")) >= 5, "{name} has too few kinds of outcome");
     }
+}
+
+#[test]
+fn chains_of_version_4_replay_with_identical_commitments() {
+    assert_eq!(replay_chain("version4-chains/lost-shard.bin"), 30);
+    assert_eq!(replay_chain("version4-chains/random-records.bin"), 26);
+    assert_eq!(replay_chain("version4-chains/upgraded.bin"), 28);
 }

@@ -11,6 +11,7 @@ impl State {
             Some(old_parameters) => self.migrate_version1(old_parameters),
             None if self.protocol_version() == 2 => self.migrate_version2(),
             None if self.protocol_version() == 3 => self.migrate_version3(),
+            None if self.protocol_version() == 4 => self.migrate_version4(),
             None => self.clone(),
         }
     }

@@ -5,5 +5,5 @@
 mod migration;
 pub(crate) mod parameters;
 pub(crate) mod parity;
-mod records;
+pub(crate) mod records;
 pub(crate) mod repair;

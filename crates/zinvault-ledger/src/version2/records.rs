@@ -4,7 +4,7 @@ use crate::batch::Batch;
 use crate::version::ProtocolVersion;
 
 /// Returns whether `value` is one of the first `variant_count` variants of its enum.
-fn is_among_variants(value: &impl borsh::BorshSerialize, variant_count: u8) -> bool {
+pub(crate) fn is_among_variants(value: &impl borsh::BorshSerialize, variant_count: u8) -> bool {
     let mut tag = [u8::MAX];
     // The write stops with an error after the tag, because the buffer is full.
     drop(value.serialize(&mut tag.as_mut_slice()));
@@ -15,6 +15,7 @@ impl Batch {
     /// Returns whether blocks of `version` may contain the batch.
     pub fn is_in_version(&self, version: ProtocolVersion) -> bool {
         match version {
+            ..=4 if !self.has_version4_encoding() => false,
             1 => self.has_version2_encoding() && self.is_in_version1(),
             2 => self.has_version2_encoding() && !self.is_retired(),
             3 => self.has_version3_encoding() && !self.is_retired(),

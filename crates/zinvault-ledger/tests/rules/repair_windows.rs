@@ -51,9 +51,12 @@ fn list_working_repairers(state: &State) -> impl Iterator<Item = (VolumeId, &Rep
     repairers.filter(|(_, repairer)| repairer.fault.is_none())
 }
 
+/// Omits a volume whose three holders are all silent, since no operator could repair it.
 fn list_liar_repairs(state: &State) -> Vec<VolumeId> {
     let liar_id = derive_operator_id(LIAR_INDEX);
-    list_working_repairers(state).filter(|(_, it)| it.operator_id == liar_id).map(|(volume_id, _)| volume_id).collect()
+    let has_source = |volume_id: &VolumeId| state.get_volume(*volume_id).is_some_and(|it| it.has_repair_source());
+    let repairers = list_working_repairers(state).filter(|(_, repairer)| repairer.operator_id == liar_id);
+    repairers.map(|(volume_id, _)| volume_id).filter(has_source).collect()
 }
 
 /// Returns the number of early repairs after three deaths, and the liar's repairs once it has any.

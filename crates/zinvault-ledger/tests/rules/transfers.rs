@@ -89,8 +89,8 @@ fn node_cannot_omit_or_alter_a_transfer() {
             let mut altered = bytes.clone();
             altered[offset] ^= 1;
             let proof = borsh::from_slice::<zinvault_ledger::state::TransferProof>(&altered);
-            // A transfer has the same encoding in versions 2 and 3, so its proof may state either.
-            let expected = (bytes[offset] == 3).then_some(&page);
+            // A transfer has the same encoding in every version from 2, so its proof may state any of them.
+            let expected = (bytes[offset] == zinvault_ledger::version::PROTOCOL_VERSION).then_some(&page);
             let result = proof.ok().and_then(|proof| proof.verify(&header.state_root, cursor).ok());
             assert!(result.is_none() || result.as_ref() == expected, "offset {offset}");
         }

@@ -1,0 +1,28 @@
+//! Turns the state of version 4 into that of version 5, at the start of the first block of version 5.
+
+use std::sync::Arc;
+
+use crate::batch::Batch;
+use crate::state::State;
+use crate::version2::records::is_among_variants;
+
+impl State {
+    pub(crate) fn migrate_version4(&self) -> Self {
+        let mut state = self.clone();
+        state.globals.protocol_version = 5;
+        state.globals.parameters = Arc::new(self.parameters().to_version(5));
+        state.rebuild_derived_data();
+        state
+    }
+}
+
+impl Batch {
+    /// Returns whether a release of version 4 can decode the batch. Later variants follow the counted ones.
+    pub(crate) fn has_version4_encoding(&self) -> bool {
+        match self {
+            Self::Operator(signed) => is_among_variants(&signed.body.action, 14),
+            Self::Account(signed) => is_among_variants(&signed.body.action, 13),
+            _ => is_among_variants(self, 6),
+        }
+    }
+}
