@@ -64,7 +64,7 @@ pub enum Message {
     Ping { nonce: u64 },
     /// Answers [`Message::Ping`].
     Pong { nonce: u64 },
-    /// A batch on its way through the voter grid, from its author or from a neighbor of that. Since version 3.
+    /// A batch on its way through the voter grid, from its author or from a neighbor of that.
     GridBatch(Arc<Batch>),
     /// Only for a peer that has the near mesh.
     Mesh(MeshMessage),

@@ -26,10 +26,7 @@ impl VoterGrid {
         let column_count =
             if voter_count <= MAX_SINGLE_ROW_LENGTH { voter_count } else { (voter_count - 1).isqrt() + 1 };
         // A short row would lack aggregators, so it joins the one before it.
-        let row_count = match voters.rules().vote_aggregator_count {
-            Some(_) => voter_count / column_count,
-            None => voter_count.div_ceil(column_count),
-        };
+        let row_count = voter_count / column_count;
         Self { voter_count, column_count, row_count }
     }
 

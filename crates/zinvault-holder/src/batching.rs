@@ -4,18 +4,12 @@ use zinvault_ledger::state::State;
 
 /// Every node receives and verifies every batch, so all active volumes together aim at no more than this rate.
 const NETWORK_BATCHES_PER_SECOND: u64 = 90;
-/// The same for a network without an upload order, in which every operator sends batches.
-const UNORDERED_BATCHES_PER_SECOND: u64 = 80;
 const MIN_BATCH_INTERVAL_MS: u64 = 50;
 /// Bounds the latency that batching adds.
 const MIN_BATCHES_PER_TIME_UNIT: u64 = 3;
 
 /// Computes the least time between two of a volume's batches that are not full.
 pub fn compute_batch_interval_ms(state: &State) -> u64 {
-    let interval_ms = if state.rules().has_upload_order {
-        (state.count_required_volumes(false) as u64).saturating_mul(1000) / NETWORK_BATCHES_PER_SECOND
-    } else {
-        (state.voters().voters.len() as u64).saturating_mul(1000) / UNORDERED_BATCHES_PER_SECOND
-    };
+    let interval_ms = (state.count_required_volumes(false) as u64).saturating_mul(1000) / NETWORK_BATCHES_PER_SECOND;
     interval_ms.min(state.parameters().time_unit_ms() / MIN_BATCHES_PER_TIME_UNIT).max(MIN_BATCH_INTERVAL_MS)
 }

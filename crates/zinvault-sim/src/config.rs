@@ -3,7 +3,6 @@
 use std::ops::{Range, RangeInclusive};
 
 use zinvault_ledger::parameters::{PARTS_PER_MILLION, Parameters};
-use zinvault_ledger::version1;
 use zinvault_links::{Endpoint, LinkDelays, LinkModel};
 
 /// Networks with more nodes than this use [`Detail::Bulk`].
@@ -57,8 +56,6 @@ pub struct WorldConfig {
     /// The notice period of the next protocol version. The default outlasts every scenario.
     pub upgrade_notice_ms: u64,
     pub parameters: Parameters,
-    /// If set, the network starts at version 1, with the nearest equivalent of `parameters` and these changes to it.
-    pub version1_overrides: Option<Vec<(String, String)>>,
 }
 
 impl WorldConfig {
@@ -90,7 +87,6 @@ impl WorldConfig {
             detail: if node_count > MAX_EXACT_NODE_COUNT { Detail::Bulk } else { Detail::Exact },
             upgrade_notice_ms: 1 << 40,
             parameters,
-            version1_overrides: None,
         }
     }
 
@@ -113,17 +109,4 @@ impl WorldConfig {
     pub fn list_joiners(&self) -> Range<usize> {
         self.operator_count..self.operator_count + self.joiner_count
     }
-}
-
-/// Converts `parameters` to version 1, and applies `overrides`, which use the names of that version.
-pub(crate) fn convert_to_version1(
-    parameters: &Parameters,
-    overrides: &[(String, String)],
-) -> Result<Parameters, String> {
-    let mut fields = serde_json::to_value(version1::Parameters::from(parameters)).map_err(|error| error.to_string())?;
-    for (name, value) in overrides {
-        let number = value.parse::<u64>().map_err(|_| format!("{name} is `{value}`, expected an unsigned integer"))?;
-        fields[name] = number.into();
-    }
-    serde_json::from_value(fields).map(version1::Parameters::to_current).map_err(|error| error.to_string())
 }

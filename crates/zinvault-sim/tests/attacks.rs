@@ -77,17 +77,15 @@ fn backdated_chains_after_a_stall_violate_no_promise() {
 }
 
 #[test]
-fn omitted_chunks_reach_a_receipt_only_in_version_1() {
-    let run_version = |version, seed| {
+fn omitted_chunks_reach_no_receipt() {
+    let run_version = |version| {
         let (strategies, protocol_version) = (vec![HolderStrategy::OmitChunks], Some(version));
         let (nodes, blocks) = (Some(10), Some(40));
         let options = ScenarioOptions { nodes, blocks, strategies, protocol_version, ..ScenarioOptions::default() };
-        run_seeds(Scenario::DishonestHolders, seed..seed + 1, &options, |_| ())
+        run_seeds(Scenario::DishonestHolders, 0..1, &options, |_| ())
     };
-    // The attack on version 1 succeeds in about a third of the seeds.
-    assert!((0..24).any(|seed| run_version(1, seed).violated_properties.contains(&Property::Receipt)));
-    for version in 2..=zinvault_ledger::version::PROTOCOL_VERSION {
-        let report = run_version(version, 0);
+    for version in zinvault_sim::actors::OLD_VERSION..=zinvault_ledger::version::PROTOCOL_VERSION {
+        let report = run_version(version);
         assert!(report.violations == 0 && report.extra_figures["mean_faked_replicas"] > 0.0, "{report:#?}");
     }
 }

@@ -27,17 +27,6 @@ fn build_ordinary_network(node_count: usize) -> WorldConfig {
 }
 
 #[test]
-fn fast_blocks_on_slow_links_cause_a_storm_of_audit_answers_only_in_version_1() {
-    let overrides = [("min_delay_ms", "900"), ("lottery_mean_ms", "300"), ("deadline_intervals", "60")];
-    let overrides = overrides.map(|(name, value)| (name.to_owned(), value.to_owned())).into();
-    let [version1, current] = [Some(overrides), None]
-        .map(|version1_overrides| run_load(WorldConfig { version1_overrides, ..WorldConfig::new(0, 12, 12) }, 60_000));
-    for figure in ["chain_mb", "peak_node_received_mbit_s"] {
-        assert!(version1.extra_figures[figure] > 10.0 * current.extra_figures[figure], "{version1:#?} {current:#?}");
-    }
-}
-
-#[test]
 fn a_narrow_link_or_a_slow_processor_delays_receipts() {
     let config = build_ordinary_network(8);
     let normal_s = run_load(config.clone(), 20_000).receipt_p50_s;

@@ -5,16 +5,13 @@ use zinvault_sim::sweep::run_seeds;
 
 #[test]
 fn an_upgrade_during_random_faults_violates_no_promise() {
-    for old_version in 1..zinvault_ledger::version::PROTOCOL_VERSION {
-        let options = ScenarioOptions { protocol_version: Some(old_version), ..ScenarioOptions::default() };
-        let report = run_seeds(Scenario::Upgrade, 0..4, &options, |_| ());
-        assert!(report.violations == 0 && report.extra_figures["mean_activated_during_faults"] > 0.0, "{report:#?}");
-    }
+    let report = run_seeds(Scenario::Upgrade, 0..12, &ScenarioOptions::default(), |_| ());
+    assert!(report.violations == 0 && report.extra_figures["mean_activated_during_faults"] > 0.0, "{report:#?}");
 }
 
 #[test]
-fn idle_network_of_version_1_activates_each_version_in_time() {
-    let options = ScenarioOptions { protocol_version: Some(1), blocks: Some(1), ..ScenarioOptions::default() };
+fn idle_network_activates_the_new_version_in_time() {
+    let options = ScenarioOptions { blocks: Some(1), ..ScenarioOptions::default() };
     let report = run_seeds(Scenario::Upgrade, 0..8, &options, |_| ());
     assert!(report.violations == 0 && report.extra_figures["mean_activated_during_faults"] == 0.0, "{report:#?}");
 }

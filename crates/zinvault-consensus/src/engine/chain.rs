@@ -106,11 +106,7 @@ impl<B: Backend> FinalityHost for Chain<B> {
 
     fn get_handover_height(&self, set_id: u64) -> Height {
         let state = self.tree.root().state();
-        match &state.parameters().version1 {
-            // A node of version 1 penalizes the peer that forwards a vote above this height.
-            Some(version1) => version1.epoch_length.saturating_mul(set_id.saturating_add(1)),
-            _ => state.handover_height().filter(|_| state.voters().set_id == set_id).unwrap_or(Height::MAX),
-        }
+        state.handover_height().filter(|_| state.voters().set_id == set_id).unwrap_or(Height::MAX)
     }
 
     fn get_restart_height(&self) -> Option<Height> {

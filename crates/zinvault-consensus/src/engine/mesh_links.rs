@@ -16,10 +16,7 @@ const MIN_LINK_DELAY_MS: u64 = 10;
 impl<B: Backend> Engine<B> {
     fn is_mesh_useful(&self) -> bool {
         let state = self.chain.tree.root().state();
-        // The release of version 1 takes a ping for a malformed message.
-        state.protocol_version() > 1
-            && state.child_voters().voters.len() >= MIN_VOTER_COUNT
-            && state.pace().link_delay_ms >= MIN_LINK_DELAY_MS
+        state.child_voters().voters.len() >= MIN_VOTER_COUNT && state.pace().link_delay_ms >= MIN_LINK_DELAY_MS
     }
 
     /// Returns whether this node forwards what it receives. An observer does not.

@@ -33,10 +33,7 @@ impl<B: Backend> Engine<B> {
     }
 
     pub(super) fn probe_link_delay(&mut self) {
-        if !self.chain.is_synced
-            || self.finalized.state.protocol_version() == 1
-            || !self.poll_deadline(self.delay_probe.next_round_ms)
-        {
+        if !self.chain.is_synced || !self.poll_deadline(self.delay_probe.next_round_ms) {
             return;
         }
         self.delay_probe.next_round_ms = self.now_ms + self.timing.status_interval_ms;

@@ -112,8 +112,7 @@ impl<B: Backend> Engine<B> {
     fn find_batch_routes(&self, batch: &VerifiedBatch) -> Option<Routes> {
         let is_eligible =
             batch.encoded_length() <= MAX_GRID_BATCH_LENGTH && self.chain.queue_delay.get_average_ms() == 0;
-        let routes = self.find_routes(self.tip.height).filter(|routes| is_eligible && !routes.grid.is_single_row());
-        routes.filter(|routes| routes.voters.rules().vote_aggregator_count.is_some())
+        self.find_routes(self.tip.height).filter(|routes| is_eligible && !routes.grid.is_single_row())
     }
 
     /// Sends one of the node's own batches to its row and column, if uploads wait for it.

@@ -109,15 +109,13 @@ impl CertificateTracker {
         let Some(voters) = self.find_voters(context, certificate.set_id).filter(|_| target.height <= max_height) else {
             return Verdict::Ignore;
         };
-        if target.height == 0 || (certificate.is_lock_quorum() && !voters.has_lock_votes()) {
+        if target.height == 0 {
             return Verdict::Reject;
         }
         // Anyone can lower a certificate's target to a block of the previous set, which these voters cannot finalize.
         let previous_handover = voters.set_id.checked_sub(1).map_or(0, |set_id| host.get_handover_height(set_id));
         if (target.height..Height::MAX).contains(&previous_handover)
-            || ancestry
-                .get_header(&target)
-                .is_some_and(|header| header.protocol_version > 1 && header.set_id < voters.set_id)
+            || ancestry.get_header(&target).is_some_and(|header| header.set_id < voters.set_id)
         {
             return Verdict::Ignore;
         }
@@ -226,9 +224,7 @@ impl CertificateTracker {
         for certificate in [&conflict.higher, &conflict.lower] {
             context.publish_message(FinalityMessage::Certificate(certificate.clone()));
         }
-        if self.voters.has_lock_votes() {
-            context.publish_message(FinalityMessage::Conflict(conflict.clone()));
-        }
+        context.publish_message(FinalityMessage::Conflict(conflict.clone()));
         context.actions.push_back(FinalityAction::Halt(conflict.clone()));
         self.conflict = Some(conflict);
     }
@@ -304,11 +300,8 @@ impl CertificateTracker {
             return Vec::new();
         };
         let cap_height = self.finalized_height + context.config.confirmation_depth;
-        let is_importable = |((_, height, _), _): &&(CertificateKey, u64)| *height <= cap_height;
-        // Nodes of version 1 serve no headers by which to compare a certificate above the cap.
-        let blockers = incomparable.iter().filter(|entry| voters.has_lock_votes() || is_importable(entry));
-        let blocked_since_ms = blockers.map(|(_, arrival_ms)| *arrival_ms).min().unwrap_or(u64::MAX);
-        let is_settling_blocked = incomparable.iter().any(|entry| is_importable(&entry));
+        let blocked_since_ms = incomparable.iter().map(|(_, arrival_ms)| *arrival_ms).min().unwrap_or(u64::MAX);
+        let is_settling_blocked = incomparable.iter().any(|((_, height, _), _)| *height <= cap_height);
         let settled_height = if is_settling_blocked { 0 } else { context.host.get_settled_height() };
         let wait_ms = context.compute_conflict_wait_ms(&voters);
         let add_count_time = |(certificate, relay): &(Arc<Certificate>, Relay)| match *relay {

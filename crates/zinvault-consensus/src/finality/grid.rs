@@ -15,6 +15,8 @@ use super::interface::{Context, FinalityAction};
 use super::message::{FinalityMessage, VoteBatch};
 use crate::voter_grid::VoterGrid;
 
+/// The voters of each row that relay votes at a time.
+const AGGREGATOR_COUNT: usize = 3;
 /// Links are slow above the link delay bound divided by this.
 const SLOW_LINK_DIVISOR: u64 = 8;
 /// A relay that is no aggregator merges the votes that arrive within the link delay bound divided by this.
@@ -63,7 +65,6 @@ pub(super) struct VoteGrid {
     voters: Arc<VoterSet>,
     grid: VoterGrid,
     own_index: u16,
-    aggregator_count: Option<usize>,
     row: Line,
     column: Line,
 }
@@ -71,10 +72,9 @@ pub(super) struct VoteGrid {
 impl VoteGrid {
     pub fn new(voters: Arc<VoterSet>, own_index: u16) -> Self {
         let grid = VoterGrid::new(&voters);
-        let aggregator_count = voters.rules().vote_aggregator_count.filter(|_| !grid.is_single_row());
         let [row, column] =
             grid.list_lines(own_index.into()).map(|indices| Line { indices, queued_votes: Vec::new(), flush_ms: None });
-        Self { voters, grid, own_index, aggregator_count, row, column }
+        Self { voters, grid, own_index, row, column }
     }
 
     /// Returns whether the voter at `index`, which is in this node's row, aggregates the votes for `height`.
@@ -84,13 +84,15 @@ impl VoteGrid {
         let (column, column_count) =
             (usize::from(index) - self.grid.get_row(index.into()).start, self.grid.column_count);
         let first_column = (height / context.config.confirmation_depth % column_count as u64) as usize;
-        column < column_count && Some((column + column_count - first_column) % column_count) < self.aggregator_count
+        !self.grid.is_single_row()
+            && column < column_count
+            && (column + column_count - first_column) % column_count < AGGREGATOR_COUNT
     }
 
     /// Voters need not agree on this, because aggregators work in either case.
     fn is_every_voter_relay(&self, context: &Context) -> bool {
         let are_links_slow = context.host.get_link_delay_ms() > context.config.delay_bound_ms / SLOW_LINK_DIVISOR;
-        !self.grid.is_single_row() && (self.aggregator_count.is_none() || are_links_slow)
+        !self.grid.is_single_row() && are_links_slow
     }
 
     /// Returns whether other rows or columns depend on this node for the vote of `index` for a block at `height`.
@@ -130,7 +132,7 @@ impl VoteGrid {
     /// Sends the queued votes whose merge window has ended. With `has_advanced`, votes have just let this node take a
     /// step, so an aggregator's row gets them at once.
     pub fn flush_relays(&mut self, context: &mut Context, has_advanced: bool) {
-        let is_row_due = has_advanced && self.aggregator_count.is_some();
+        let is_row_due = has_advanced && !self.grid.is_single_row();
         for (line, is_due) in [(&mut self.column, false), (&mut self.row, is_row_due)] {
             if line.flush_ms.take_if(|flush_ms| is_due || *flush_ms <= context.now_ms).is_some() {
                 let (voters, indices) = (self.voters.clone(), line.indices.clone());

@@ -219,13 +219,11 @@ impl SigningGuard {
             let next_round = (voters.set_id, round.saturating_add(1));
             self.mark.lowest_open_round = self.mark.lowest_open_round.max(next_round);
             (self.mark.is_incomplete, self.has_unsaved_change) = (false, true);
-            if voters.has_lock_votes() {
-                self.record_vote(MarkedVote {
-                    round_id: (voters.set_id, LOCK_ROUND),
-                    kind: VoteKind::Lock,
-                    target: UNKNOWN_LOCK,
-                });
-            }
+            self.record_vote(MarkedVote {
+                round_id: (voters.set_id, LOCK_ROUND),
+                kind: VoteKind::Lock,
+                target: UNKNOWN_LOCK,
+            });
         }
     }
 }

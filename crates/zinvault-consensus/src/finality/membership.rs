@@ -19,8 +19,7 @@ pub(super) struct Membership {
     pub voters: Arc<VoterSet>,
     pub own_index: u16,
     pub locks: LockLog,
-    /// `None` if the set's votes travel by gossip only.
-    pub grid: Option<VoteGrid>,
+    pub grid: VoteGrid,
     voter_set_hash: Hash,
 }
 
@@ -29,7 +28,7 @@ impl Membership {
     pub fn new(config: &FinalityConfig, voters: Arc<VoterSet>) -> Option<Self> {
         let own_index = voters.voters.iter().position(|voter| config.signing_keys.contains(&voter.signing_key))?;
         let own_index = u16::try_from(own_index).ok()?;
-        let grid = voters.has_lock_votes().then(|| VoteGrid::new(voters.clone(), own_index));
+        let grid = VoteGrid::new(voters.clone(), own_index);
         Some(Self { own_index, locks: LockLog::default(), grid, voter_set_hash: voters.compute_hash(), voters })
     }
 
@@ -49,11 +48,7 @@ impl Membership {
     /// Checks the form and the signatures of `batch`.
     pub fn verify_votes(&self, context: &Context, batch: &VoteBatch) -> Verdict {
         let (voters, is_lock) = (&self.voters.voters, batch.kind == VoteKind::Lock);
-        if batch.round == 0
-            || batch.signatures.len() > voters.len()
-            || is_lock != (batch.round == LOCK_ROUND)
-            || (is_lock && !self.voters.has_lock_votes())
-        {
+        if batch.round == 0 || batch.signatures.len() > voters.len() || is_lock != (batch.round == LOCK_ROUND) {
             return Verdict::Reject;
         }
         // The sender may not have known the handover height yet.

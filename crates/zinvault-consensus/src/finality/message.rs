@@ -46,9 +46,8 @@ pub enum FinalityMessage {
     Certificate(Arc<Certificate>),
     RoundRequest(RoundRequest),
     RoundSnapshot(Arc<RoundSnapshot>),
-    /// Votes of other voters that the sender relays directly. Since version 2.
+    /// Votes of other voters that the sender relays directly.
     RelayedVotes(Arc<Vec<VoteBatch>>),
-    /// Since version 2.
     Conflict(Arc<Conflict>),
 }
 

@@ -60,18 +60,9 @@ impl Synchronizer {
                 Ok((!is_dropped_by_restart(context, proof)).then_some(Downloaded::Certificate(&proof.certificate)))
             }
             Response::Unavailable => {
-                // A peer that started from a snapshot may have only recent proofs. A node of version 1 does not know
-                // `LATEST_SET_ID`, but its set ids follow from the height.
-                let version1 = context.config.genesis.parameters.version1.as_ref();
-                let claimed_set_id = version1.map(|version1| version1.get_set_id(status.finalized.height));
-                match claimed_set_id {
-                    Some(claimed_set_id) if set_id == LATEST_SET_ID => {
-                        self.request_proof(context, peer, claimed_set_id)
-                    }
-                    _ if self.is_synced && set_id < claimed_set_id.unwrap_or(LATEST_SET_ID) => {
-                        self.request_proof(context, peer, LATEST_SET_ID);
-                    }
-                    _ => {}
+                // A peer that started from a snapshot may have only recent proofs.
+                if self.is_synced && set_id != LATEST_SET_ID {
+                    self.request_proof(context, peer, LATEST_SET_ID);
                 }
                 Ok(None)
             }

@@ -186,8 +186,7 @@ impl Attester {
         let (view, own_id) = (context.view.clone(), context.operator_id);
         let state = &view.tip.state;
         self.candidates.retain(|&key, candidates| {
-            let found = find_replica(state, &own_id, key).filter(|_| state.protocol_version() > 1);
-            let Some((volume, replica)) = found else { return false };
+            let Some((volume, replica)) = find_replica(state, &own_id, key) else { return false };
             let is_needed = |candidate: &Candidate| needs_attestation(volume, replica, &candidate.version);
             resolve_bases(candidates, is_needed);
             candidates.retain(|candidate| state.height() <= candidate.last_height || is_needed(candidate));

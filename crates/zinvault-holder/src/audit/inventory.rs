@@ -127,9 +127,8 @@ fn is_recorded_as_lost(context: &Context, volume_id: VolumeId) -> bool {
 fn list_expected_versions(context: &Context, volume_id: VolumeId) -> Vec<ReplicaVersion> {
     let Some(volume) = context.tip().get_volume(volume_id) else { return Vec::new() };
     let replica = volume.find_replica(&context.operator_id);
-    let is_reportable = replica.is_some() || context.tip().rules().accepts_standby_losses;
     let recorded = volume.find_recorded_version(&context.operator_id);
-    let Some(recorded) = recorded.filter(|it| is_reportable && it.sealed_chunk_count > 0) else { return Vec::new() };
+    let Some(recorded) = recorded.filter(|it| it.sealed_chunk_count > 0) else { return Vec::new() };
     let obligations = replica.into_iter().flat_map(|replica| &replica.obligations);
     std::iter::once(recorded).chain(obligations.map(|obligation| obligation.version)).collect()
 }

@@ -7,7 +7,6 @@ mod escalation;
 mod inventory;
 mod spot_checks;
 mod standby_checks;
-mod version1;
 
 pub(crate) use self::answers::Answers;
 pub(crate) use self::inventory::Inventory;

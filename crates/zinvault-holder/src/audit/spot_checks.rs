@@ -6,7 +6,6 @@ use std::ops::{Range, RangeInclusive};
 use rand::seq::{IteratorRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
-use zinvault_ledger::batch::MAX_DEMAND_POSITIONS;
 use zinvault_ledger::chunk_proof::{ChunkProof, ReplicaVersion};
 use zinvault_ledger::ids::{OperatorId, VolumeId};
 use zinvault_ledger::parameters::Parameters;
@@ -17,15 +16,12 @@ use zinvault_ledger::withholding::Exemption;
 use zinvault_seal::merkle::compute_root_before;
 
 use super::escalation::Escalation;
-use super::version1::{RoutineDemands, find_new_chunks};
 use crate::Action;
 use crate::context::Context;
 use crate::outbox::Outbox;
 
-/// The samples of a routine check, and of the older part of a replica in the check of a new record.
+/// The samples of a routine check.
 const ROUTINE_SAMPLE_COUNT: u64 = 2;
-/// The samples among the chunks that a new record adds. A demand can name all samples of the check.
-const NEW_CHUNK_SAMPLE_COUNT: u64 = MAX_DEMAND_POSITIONS as u64 - ROUTINE_SAMPLE_COUNT;
 /// The time units between the routine checks of one co-holder's replica.
 const ROUTINE_PERIOD_UNITS: u64 = 6;
 /// The period grows so that routine checks are at least this far apart on average.
@@ -42,8 +38,6 @@ const STEPS_PER_TIME_UNIT: u64 = 4;
 /// Why a replica is checked.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum SpotCheckKind {
-    /// Only in version 1: the replica has a new seal record, whose receipts only a prompt demand holds back.
-    NewRecord,
     Routine,
     /// The version needs an attestation. Its root must extend that of `base`, which ends at the first position.
     Attestation {
@@ -68,8 +62,6 @@ impl SpotCheck {
     /// Returns the time after which silence is a failure.
     pub(crate) fn get_timeout_ms(&self, parameters: &Parameters) -> u64 {
         match self.kind {
-            // The second block after the record is at least two minimum delays away. The demand needs the other one.
-            SpotCheckKind::NewRecord => parameters.min_delay_ms,
             // A retry must still precede the release. The holders are connected, since they have acknowledged the deals.
             SpotCheckKind::Attestation { .. } => {
                 parameters.delay_bound_ms.saturating_mul(4).max(parameters.time_unit_ms())
@@ -104,24 +96,18 @@ pub struct CheckFailure {
 
 pub(super) type ReplicaKey = (VolumeId, OperatorId);
 
-struct WatchedReplica {
-    version: ReplicaVersion,
-    next_check_ms: u64,
-    failure_count: u32,
-}
-
 /// Plans one operator's spot checks.
 pub(crate) struct SpotChecks {
     rng: ChaCha20Rng,
     /// The other replicas of the operator's volumes. A standby has them too, since three holders can excuse each other.
-    replicas: BTreeMap<ReplicaKey, WatchedReplica>,
-    /// The keys of `replicas` by `next_check_ms`.
+    /// Each has the time of its next check.
+    replicas: BTreeMap<ReplicaKey, u64>,
+    /// The keys of `replicas` by that time.
     schedule: BTreeSet<(u64, ReplicaKey)>,
     next_step_ms: u64,
     next_outside_check_ms: u64,
     running_count: usize,
     escalation: Escalation,
-    version1_demands: RoutineDemands,
 }
 
 impl SpotChecks {
@@ -134,35 +120,25 @@ impl SpotChecks {
             next_outside_check_ms: 0,
             running_count: 0,
             escalation: Escalation::default(),
-            version1_demands: RoutineDemands::default(),
         }
     }
 
-    /// Checks the new seal records of `changed_ids`, and updates which of their replicas are watched.
+    /// Updates which replicas of `changed_ids` are watched.
     pub fn handle_tip(&mut self, context: &mut Context, changed_ids: &BTreeSet<VolumeId>) {
         let (view, own_id) = (context.view.clone(), context.operator_id);
         for &volume_id in changed_ids {
             let keys = (volume_id, OperatorId([0; 32]))..=(volume_id, OperatorId([u8::MAX; 32]));
             let previous_replicas: BTreeMap<_, _> = self.replicas.extract_if(keys, |_, _| true).collect();
-            for (key, previous) in &previous_replicas {
-                self.schedule.remove(&(previous.next_check_ms, *key));
+            for (&key, &next_check_ms) in &previous_replicas {
+                self.schedule.remove(&(next_check_ms, key));
             }
             let volume = view.tip.state.get_volume(volume_id);
             let Some(volume) = volume.filter(|it| it.find_recorded_version(&own_id).is_some()) else { continue };
             for replica in volume.replicas.iter().filter(|replica| replica.operator_id != own_id) {
                 let key = (volume_id, replica.operator_id);
-                let previous = previous_replicas.get(&key);
-                let new_start = find_new_chunks(volume, replica, previous.map(|it| &it.version));
-                let next_check_ms = match (new_start.filter(|_| view.tip.state.protocol_version() == 1), previous) {
-                    (Some(new_start), _) => {
-                        self.start_check(context, volume_id, replica, Some(new_start));
-                        self.draw_check_time_ms(context, 75..=125)
-                    }
-                    (None, Some(previous)) => previous.next_check_ms,
-                    (None, None) => self.draw_check_time_ms(context, 0..=100),
-                };
-                let failure_count = previous.map_or(0, |previous| previous.failure_count);
-                self.replicas.insert(key, WatchedReplica { version: replica.version, next_check_ms, failure_count });
+                let previous_ms = previous_replicas.get(&key).copied();
+                let next_check_ms = previous_ms.unwrap_or_else(|| self.draw_check_time_ms(context, 0..=100));
+                self.replicas.insert(key, next_check_ms);
                 self.schedule.insert((next_check_ms, key));
             }
         }
@@ -181,21 +157,21 @@ impl SpotChecks {
             let ((volume_id, _), next_check_ms) = (key, self.draw_check_time_ms(context, 75..=125));
             self.schedule.remove(&(time_ms, key));
             self.schedule.insert((next_check_ms, key));
-            self.replicas.entry(key).and_modify(|watched| watched.next_check_ms = next_check_ms);
+            self.replicas.insert(key, next_check_ms);
             if let Some(replica) = find_checkable_replica(state, key).filter(|_| self.running_count < MAX_RUNNING_COUNT)
             {
-                self.start_check(context, volume_id, replica, None);
+                self.start_check(context, volume_id, replica);
             }
         }
         if self.next_outside_check_ms <= context.now_ms && state.get_operator(&context.operator_id).is_some() {
             self.next_outside_check_ms = context.add_delay(context.time_unit_ms().saturating_mul(OUTSIDE_PERIOD_UNITS));
             if let Some((volume_id, replica)) = self.draw_outside_replica(state, &context.operator_id) {
-                self.start_check(context, volume_id, replica, None);
+                self.start_check(context, volume_id, replica);
             }
             if let Some(key @ (volume_id, _)) = self.escalation.outside_suspect()
                 && let Some(replica) = find_checkable_replica(state, key)
             {
-                self.start_check(context, volume_id, replica, None);
+                self.start_check(context, volume_id, replica);
             }
         }
     }
@@ -210,12 +186,11 @@ impl SpotChecks {
         self.running_count = self.running_count.saturating_sub(1);
         let SpotCheck { volume_id, holder_id, kind, .. } = *check;
         let Err(CheckFailure { cause, report }) = result else {
-            self.replicas.entry((volume_id, holder_id)).and_modify(|watched| watched.failure_count = 0);
             self.escalation.handle_success(check);
             return;
         };
         if let Some(report) = report {
-            outbox.push_record(OperatorAction::from_fraud(context.tip().protocol_version(), check.version, report));
+            outbox.push_record(OperatorAction::ReportFraud { version: check.version, report });
         }
         if let Some(demand) = self.build_demand(context, check) {
             tracing::info!(volume_id, %holder_id, ?kind, %cause, "demanding an audit after a failed spot check");
@@ -228,22 +203,10 @@ impl SpotChecks {
         let SpotCheck { volume_id, holder_id, .. } = *check;
         let state = context.tip();
         let replica = state.get_volume(volume_id)?.find_replica(&holder_id)?;
-        if check.kind == SpotCheckKind::Routine {
-            let failure_count = self.replicas.get_mut(&(volume_id, holder_id)).map_or(1, |watched| {
-                watched.failure_count = watched.failure_count.saturating_add(1);
-                watched.failure_count
-            });
-            let deserves_demand = is_checkable(replica)
-                && match state.protocol_version() {
-                    1 => {
-                        replica.version == check.version
-                            && self.version1_demands.handle_failure(state, &holder_id, failure_count)
-                    }
-                    _ => self.escalation.handle_failure(context, check),
-                };
-            if !deserves_demand {
-                return None;
-            }
+        if check.kind == SpotCheckKind::Routine
+            && !(is_checkable(replica) && self.escalation.handle_failure(context, check))
+        {
+            return None;
         }
         let is_sealed = |position: &u64| *position < replica.version.sealed_chunk_count;
         Some(AuditDemand {
@@ -271,20 +234,17 @@ impl SpotChecks {
             .find_map(|&volume_id| Some((volume_id, find_checkable_replica(state, (volume_id, holder_id))?)))
     }
 
-    fn start_check(&mut self, context: &mut Context, volume_id: VolumeId, replica: &Replica, new_start: Option<u64>) {
+    fn start_check(&mut self, context: &mut Context, volume_id: VolumeId, replica: &Replica) {
         let version = replica.attested().version;
         let chunk_count = version.sealed_chunk_count;
-        let boundary = new_start.unwrap_or(chunk_count);
         // An outsider requests only public chunks, so that `withheld` is no valid refusal.
         let exemption = match self.replicas.contains_key(&(volume_id, replica.operator_id)) {
             true => Exemption::default(),
-            false => context.tip().find_exemption(volume_id, 0..boundary, context.view.finalized.block.height),
+            false => context.tip().find_exemption(volume_id, 0..chunk_count, context.view.finalized.block.height),
         };
-        // A new root may also alter chunks that an earlier record covered.
-        let mut positions = sample_public_positions(&mut self.rng, &exemption, 0..boundary);
-        positions.extend(sample_positions(&mut self.rng, boundary..chunk_count, NEW_CHUNK_SAMPLE_COUNT));
-        let kind = if new_start.is_some() { SpotCheckKind::NewRecord } else { SpotCheckKind::Routine };
-        let check = SpotCheck { kind, volume_id, holder_id: replica.operator_id, version, positions };
+        let positions = sample_public_positions(&mut self.rng, &exemption, 0..chunk_count);
+        let check =
+            SpotCheck { kind: SpotCheckKind::Routine, volume_id, holder_id: replica.operator_id, version, positions };
         self.running_count = self.running_count.saturating_add(1);
         context.push_action(Action::RunSpotCheck { timeout_ms: check.get_timeout_ms(context.parameters()), check });
     }

@@ -193,7 +193,7 @@ impl CoHolderProbes {
 
     /// Sends the probes that are due, and returns the co-holders to report.
     pub fn advance(&mut self, context: &mut Context) -> Vec<OperatorId> {
-        if !context.view.is_synced() || !context.tip().rules().has_upload_order {
+        if !context.view.is_synced() {
             self.peers.clear();
             return Vec::new();
         }

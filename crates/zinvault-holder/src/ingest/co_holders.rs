@@ -132,9 +132,9 @@ impl CoHolders {
     }
 }
 
-/// With an upload order, a silent holder blocks a large part of all uploads, so it is reported sooner.
+/// A silent holder blocks a large part of all uploads, so it is reported sooner than a busy one.
 fn get_silence_timeout_ms(context: &Context, is_busy: bool) -> u64 {
-    if is_busy || !context.tip().rules().has_upload_order {
+    if is_busy {
         context.time_unit_ms().saturating_mul(BUSY_SILENCE_UNITS).max(MIN_BUSY_SILENCE_MS)
     } else {
         (context.time_unit_ms() / 2).max(MIN_SILENCE_MS)

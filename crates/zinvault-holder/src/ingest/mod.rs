@@ -58,8 +58,7 @@ pub fn get_request_timeout_ms(parameters: &Parameters) -> u64 {
 /// Returns the size up to which a file travels inside a request between operators. A larger one is *streamed*: it is
 /// staged first and then fetched, and has a batch of its own.
 pub fn get_max_inline_size(state: &State) -> u64 {
-    let ordered_size = state.parameters().get_bulk_threshold().min(MAX_BUFFERED_FILE_SIZE);
-    if state.rules().has_upload_order { ordered_size } else { MAX_SMALL_FILE_SIZE }
+    state.parameters().get_bulk_threshold().min(MAX_BUFFERED_FILE_SIZE)
 }
 
 /// The deals that an entry holder asks a co-holder to store and acknowledge.

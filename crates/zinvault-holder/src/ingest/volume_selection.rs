@@ -17,8 +17,6 @@ use crate::context::Context;
 const MAX_CLOSED_BLOCKS: u64 = 8;
 /// A volume takes no small files while a deal has been unsaved for this many block intervals.
 const MAX_UNSAVED_INTERVAL_COUNT: u64 = 16;
-/// Without an upload order, bulk files prefer the oldest one in this many open volumes.
-const UNORDERED_BULK_DIVISOR: usize = 4;
 
 /// Another holder of a volume, or one of its standbys.
 #[derive(Debug, Clone, Copy)]
@@ -69,9 +67,6 @@ impl Ingest<'_> {
     ) -> Result<Destination, WireError> {
         let view = self.context.view.clone();
         let state = &view.tip.state;
-        if !state.rules().has_upload_order {
-            return self.select_unordered_volume(deal, is_connected).map(Destination::Volume);
-        }
         let volume_id = requested_id.filter(|&id| get_writable_volume(self.context, id, deal.size).is_ok());
         let Some(volume) = volume_id.and_then(|id| state.get_volume(id)) else { return self.admit_relay(deal) };
         let listed = self.state.order.iter().find(|listed| listed.volume_id == volume.id).copied();
@@ -126,36 +121,5 @@ impl Ingest<'_> {
             }
         }
         Ok(())
-    }
-
-    /// Selects the best of the operator's open volumes. Among equals the choice changes once a tick.
-    fn select_unordered_volume(
-        &mut self,
-        deal: &Deal,
-        is_connected: impl Fn(&PublicKey) -> bool,
-    ) -> Result<VolumeId, WireError> {
-        let view = self.context.view.clone();
-        let state = &view.tip.state;
-        let is_bulk = state.parameters().is_bulk_file(deal.size);
-        let bulk_volume_count = state.list_open_volumes().count().div_ceil(UNORDERED_BULK_DIVISOR);
-        let is_own = |(_, volume): &(usize, &Volume)| volume.holder_ids().contains(&self.context.operator_id);
-        let mut volumes = Vec::from_iter(state.list_open_volumes().enumerate().filter(is_own));
-        volumes.retain(|(_, volume)| self.check_co_holders(volume, is_bulk, &is_connected).is_ok());
-        let rotation = (state.tick() as usize).checked_rem(volumes.len()).unwrap_or(0);
-        volumes.rotate_left(rotation);
-        volumes.sort_by_cached_key(|&(index, volume)| {
-            (is_bulk && index >= bulk_volume_count, state.assess_volume(volume))
-        });
-        let mut refusal = WireError::new(
-            ErrorCode::NoWritableVolume,
-            "the operator has no open volume whose other holders are available",
-        );
-        for (_, volume) in volumes {
-            match self.state.reservations.check_sealers(self.context, &self.state.order, volume, deal) {
-                Ok(()) => return Ok(volume.id),
-                Err(error) => refusal = error,
-            }
-        }
-        Err(refusal)
     }
 }

@@ -23,9 +23,6 @@ use super::{build_seal_record, get_sealing_window_ms};
 use crate::Action;
 use crate::context::Context;
 
-/// In version 1, a finished version waits at most this fraction of the sealing window for the round's other uploads.
-const GROUPING_DIVISOR: u64 = 6;
-
 /// The time units between the records of unfinished repairs. In a mass failure every operator sends those, and they
 /// only tell spare replacements who is ahead.
 const REPAIR_PROGRESS_UNITS: u64 = 3;
@@ -117,7 +114,7 @@ pub(crate) struct NewRecord {
 pub(super) struct SealRecords {
     /// The records of this round.
     records: BTreeMap<VolumeId, SealRecord>,
-    /// The records for the batcher, which version 1 lacks.
+    /// The records for the batcher.
     pub unbatched_records: Vec<NewRecord>,
     best_leaf: Option<Hash>,
     /// The records that the engine is probably still gossiping, each with the time at which it is submitted again.
@@ -128,8 +125,6 @@ pub(super) struct SealRecords {
     last_progress_ms: Option<u64>,
     /// When the versions may next allow a record.
     search_ms: Option<u64>,
-    /// When the records that wait for the round's other uploads are signed without them.
-    grouping_end_ms: Option<u64>,
 }
 
 impl SealRecords {
@@ -156,14 +151,14 @@ impl SealRecords {
         self.search_ms = Some(0);
     }
 
-    /// Signs the new records that `versions` allow, as soon as the round's uploads are sealed.
+    /// Submits the new records that `versions` allow.
     pub fn advance<'a>(
         &mut self,
         context: &mut Context,
         versions: impl Iterator<Item = &'a SealedVersion>,
         scheduler: &Scheduler,
     ) {
-        if self.search_ms.take_if(|time_ms| context.is_due(*time_ms)).is_none() && self.grouping_end_ms.is_none() {
+        if self.search_ms.take_if(|time_ms| context.is_due(*time_ms)).is_none() {
             return;
         }
         let free_count = MAX_BATCH_RECORDS.saturating_sub(self.records.len());
@@ -174,16 +169,7 @@ impl SealRecords {
             .filter_map(|it| Some((self.build_record(context, it, progress_due_ms)?, it.ticket)))
             .take(free_count)
             .collect();
-        if new_records.is_empty() {
-            self.grouping_end_ms = None;
-            return;
-        }
-        let max_end_ms = context.add_delay(get_sealing_window_ms(context.tip()) / GROUPING_DIVISOR);
-        let is_grouping = context.tip().protocol_version() == 1 && scheduler.list_new_upload_volumes().next().is_some();
-        if !is_grouping || context.is_due(*self.grouping_end_ms.get_or_insert(max_end_ms)) {
-            self.grouping_end_ms = None;
-            self.submit_records(context, new_records);
-        }
+        self.submit_records(context, new_records);
     }
 
     /// Builds the record of `version` if it is due, and otherwise schedules a search for the time when it is.
@@ -198,8 +184,7 @@ impl SealRecords {
         let SealedVersion { replica_root, chunk_count, has_deals, .. } = version;
         let record = build_seal_record(volume, &context.operator_id, *replica_root, *chunk_count, has_deals.as_ref())?;
         let is_standby = volume.find_replica(&context.operator_id).is_none();
-        let is_upload = is_standby
-            || context.tip().protocol_version() > 1 && volume.is_upload_record(&context.operator_id, *chunk_count);
+        let is_upload = is_standby || volume.is_upload_record(&context.operator_id, *chunk_count);
         let completes_upload = is_upload && self.completes_append(volume, &context.operator_id, *chunk_count);
         if self
             .records
@@ -237,7 +222,7 @@ impl SealRecords {
     fn submit_records(&mut self, context: &mut Context, new_records: Vec<(SealRecord, Option<UploadTicket>)>) {
         let view = context.view.clone();
         let repeat_ms = context.add_delay(context.get_resubmit_delay_ms());
-        let (is_version1, mut winner) = (view.tip.state.protocol_version() == 1, None);
+        let mut winner = None;
         for (record, ticket) in new_records {
             let Some(volume) = view.tip.state.get_volume(record.volume_id) else { continue };
             context.push_action(Action::RetainVersions { volume_id: volume.id, tip_height: view.tip.block.height });
@@ -245,7 +230,7 @@ impl SealRecords {
             let completes_append = self.completes_append(volume, &context.operator_id, record.sealed_chunk_count);
             let previous = self.submitted_records.insert(volume.id, (record, repeat_ms));
             let is_repeat = previous.is_some_and(|(previous, _)| previous.to_version() == record.to_version());
-            self.unbatched_records.extend((!is_version1).then_some(NewRecord { record, completes_append, is_repeat }));
+            self.unbatched_records.push(NewRecord { record, completes_append, is_repeat });
             if record.sealed_chunk_count < volume.saved_prefix.chunk_count {
                 self.last_progress_ms = Some(context.now_ms);
             }
@@ -256,14 +241,8 @@ impl SealRecords {
                 winner = Some((record, volume.prefix.deal_count, ticket.position));
             }
         }
-        if !is_version1 && winner.is_none() {
-            return;
-        }
-        let seal_batch = sign_seal_batch(context, self.records.values().copied().collect(), Vec::new());
-        if is_version1 {
-            context.push_action(Action::SubmitBatch(seal_batch.clone()));
-        }
         if let Some((record, deal_count, position)) = winner {
+            let seal_batch = sign_seal_batch(context, self.records.values().copied().collect(), Vec::new());
             context.push_action(Action::OfferTicket(TicketOffer { view, record, deal_count, position, seal_batch }));
         }
     }

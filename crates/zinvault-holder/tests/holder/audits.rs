@@ -35,10 +35,6 @@ fn finish_check(check: SpotCheck, has_passed: bool) -> Event {
 }
 
 impl AuditedChain {
-    fn start_in_version_1(operator_count: usize) -> Self {
-        Self::start_with(Parameters::dev().to_version1(), operator_count)
-    }
-
     fn start_with(parameters: Parameters, operator_count: usize) -> Self {
         let viewed = ViewedChain::start(parameters, operator_count);
         Self { holders: viewed.start_holders(), viewed }
@@ -120,48 +116,18 @@ impl AuditedChain {
 }
 
 #[test]
-fn both_co_holders_demand_the_missing_fifth_of_a_new_record_for_the_next_block() {
-    let mut audited = AuditedChain::start_in_version_1(7);
-    let (volume_id, [cheater_id, ..]) = audited.viewed.record_upload(100 << 10);
-    audited.run_block();
-    let batches = audited.collect_batches(|check, position| check.holder_id != cheater_id || position < 80);
-    audited.viewed.produce_block(batches);
-    let obligations: Vec<_> = audited.state().list_obligations(&cheater_id).collect();
-    assert_eq!(obligations.len(), 2);
-    assert!(obligations.iter().all(|(id, obligation)| *id == volume_id && obligation.positions.last() >= Some(&80)));
-}
-
-#[test]
 fn a_volume_whose_holders_all_die_on_an_idle_network_is_detected_and_they_can_resume() {
-    detect_dead_holders(AuditedChain::start_in_version_1(12), 3 * 4);
-    detect_dead_holders(AuditedChain::start_with(Parameters::dev(), 12), 0);
-}
-
-fn detect_dead_holders(mut audited: AuditedChain, max_demand_count: usize) {
+    let mut audited = AuditedChain::start_with(Parameters::dev(), 12);
     let holder_ids = audited.state().get_volume(0).unwrap().holder_ids();
     audited.viewed.chain.offline_ids.extend(holder_ids);
     audited.run_for_time_units(45);
     assert!(holder_ids.iter().all(|id| audited.is_suspended(id)));
-    assert!(audited.count_demands() <= max_demand_count, "{} demands were recorded", audited.count_demands());
+    assert_eq!(audited.count_demands(), 0);
 
     audited.viewed.chain.offline_ids.clear();
     let batches = audited.collect_batches(|_, _| true);
     audited.viewed.produce_block(batches);
     assert!(!holder_ids.iter().any(|id| audited.is_suspended(id)));
-}
-
-#[test]
-fn a_reboot_of_twelve_time_units_draws_demands_but_fails_no_audit() {
-    let mut audited = AuditedChain::start_in_version_1(7);
-    let (_, [holder_id, ..]) = audited.viewed.record_upload(5_000);
-    audited.run_for_time_units(20);
-    assert_eq!(audited.count_demands(), 0);
-    audited.viewed.chain.offline_ids.insert(holder_id);
-    audited.run_for_time_units(12);
-    audited.viewed.chain.offline_ids.clear();
-    audited.run_for_time_units(30);
-    assert!(audited.count_demands() > 0);
-    assert_eq!(audited.state().get_operator(&holder_id).unwrap().failed_audit_count, 0);
 }
 
 #[test]
@@ -278,33 +244,23 @@ fn passed_spot_checks_are_recorded() {
 
 #[test]
 fn a_demand_is_submitted_again_after_a_reorg_but_not_once_it_is_recorded() {
-    let mut audited = AuditedChain::start_in_version_1(7);
+    let mut audited = AuditedChain::start_with(Parameters::dev(), 7);
+    let [cheater_id, ..] = audited.state().get_volume(0).unwrap().holder_ids();
     let mut fork = audited.viewed.clone();
-    audited.viewed.record_upload(9);
+    while audited.count_demands() == 0 {
+        let batches = audited.collect_batches(|check, _| (check.volume_id, check.holder_id) != (0, cheater_id));
+        fork = audited.viewed.clone();
+        audited.viewed.run_block(batches);
+    }
+    let demanders = audited.list_demanders();
     audited.run_block();
-    let (holder, checks) = audited.start_routine_checks();
-    let check = checks.into_iter().min_by_key(|check| check.volume_id).unwrap();
-    let batches = list_batches(&holder.give_events([finish_check(check, false)]));
-    audited.viewed.run_block(batches);
-    assert_eq!((audited.count_demands(), audited.collect_batches(|_, _| true).len()), (1, 0));
+    assert_eq!(audited.list_demanders(), demanders);
 
     (0..4).for_each(|_| fork.run_block(Vec::new()));
     audited.viewed = fork;
+    assert_eq!(audited.count_demands(), 0);
     audited.run_for_time_units(20);
-    assert_eq!(audited.count_demands(), 1);
-}
-
-#[test]
-fn failed_routine_checks_yield_two_demands_per_tip_until_they_fail_five_times() {
-    let mut audited = AuditedChain::start_in_version_1(7);
-    let (holder, checks) = audited.start_routine_checks();
-    // Equal demands are sent once, so the last failures name no position.
-    let demand_counts = [2, 2, 2, 2, 0].map(|position_count| {
-        let truncate =
-            |check: &SpotCheck| SpotCheck { positions: check.positions[..position_count].to_vec(), ..*check };
-        list_batches(&holder.give_events(checks[..6].iter().map(|it| finish_check(truncate(it), false)))).len()
-    });
-    assert_eq!(demand_counts, [2, 0, 0, 0, 6]);
+    assert_eq!(audited.count_demands(), demanders.len());
 }
 
 #[test]

@@ -60,21 +60,6 @@ fn count_records(actions: &[Action]) -> Vec<usize> {
 }
 
 #[test]
-fn the_uploads_of_a_block_share_one_batch_that_waits_for_no_timer_in_version_1() {
-    let (_, mut holder, tasks) = start_two_uploads(build_parameters().to_version1());
-    assert!(count_records(&holder.give_events(finish_task(&tasks[0]))).is_empty());
-    assert_eq!(count_records(&holder.give_events(finish_task(&tasks[1]))), [2]);
-}
-
-#[test]
-fn a_slow_task_delays_other_records_by_a_sixth_of_the_window_at_most_in_version_1() {
-    let ([_, viewed], mut holder, tasks) = start_two_uploads(build_parameters().to_version1());
-    holder.give_events(finish_task(&tasks[0]));
-    let window_ms = get_sealing_window_ms(&viewed.chain.state);
-    assert_eq!(count_records(&holder.advance_time(window_ms / 6)), [1]);
-}
-
-#[test]
 fn an_unrecorded_record_is_repeated_in_the_same_batch_after_six_block_intervals_and_not_at_every_block() {
     let ([_, mut viewed], mut holder, tasks) = start_two_uploads(build_parameters());
     let (first_actions, start_ms) = (holder.give_events(tasks.iter().flat_map(finish_task)), holder.now_ms);

@@ -49,15 +49,10 @@ pub(super) async fn build_answer(
         let (context, obligation) = (context.clone(), obligation.clone());
         run_blocking(move || read_proofs(&context, volume_id, &obligation, &exemption))
     };
-    let tip = &context.chain.get_view().tip.state;
-    let is_complete = tip.rules().audits_withheld_chunks;
-    let exemption = if is_complete { Exemption::default() } else { tip.find_audit_exemption(volume_id, &obligation) };
-    let answer = read_answer(exemption).await?;
-    let complete_answer = match find_withheld_position(&context, &obligation, &answer).await {
-        None => return Ok(OperatorAction::AnswerAudit(answer)),
-        Some(position) if !is_complete => return Err(AnswerError::Withheld { position }),
-        Some(_) => answer,
-    };
+    let complete_answer = read_answer(Exemption::default()).await?;
+    if find_withheld_position(&context, &obligation, &complete_answer).await.is_none() {
+        return Ok(OperatorAction::AnswerAudit(complete_answer));
+    }
     let keyed_hashes =
         obligation.scan.iter().flat_map(|it| complete_answer.hits.iter().map(|hit| it.hash_chunk(&hit.chunk.sealed)));
     let confirmation = Confirmation::new(&holder_id, &obligation, keyed_hashes.max().unwrap_or(0));

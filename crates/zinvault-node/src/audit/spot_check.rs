@@ -5,7 +5,6 @@ use std::time::Duration;
 use zinvault_holder::audit::{CheckFailure, SpotCheck, SpotCheckKind};
 use zinvault_ledger::batch::MAX_DEMAND_POSITIONS;
 use zinvault_ledger::chunk_proof::ChunkProof;
-use zinvault_ledger::ids::VolumeId;
 use zinvault_ledger::records::BadChunkReport;
 use zinvault_net::Protocol;
 use zinvault_seal::content::Subtree;
@@ -45,15 +44,6 @@ pub(super) fn build_limited_proofs(
     replicas.build_chunk_proofs(request.volume_id, &request.version, &request.positions)?.ok_or(Refusal::NotStored)
 }
 
-/// Returns whether the refusal `withheld` passes this node's check.
-///
-/// An outsider requests no exempt position. But if the ledger does not locate expired deals, honest holders refuse
-/// other positions too.
-fn accepts_withheld_refusal(context: &NodeContext, volume_id: VolumeId) -> bool {
-    !context.chain.get_view().tip.state.rules().withholds_expired_deals
-        && !Access::new(context, Reader::Public).is_custodian(volume_id, context.network.local_key())
-}
-
 /// Requests the proofs of `check` from its holder, and verifies them.
 pub(super) async fn run_check(context: &NodeContext, check: SpotCheck, timeout: Duration) -> Result<(), CheckFailure> {
     let request =
@@ -65,12 +55,7 @@ pub(super) async fn run_check(context: &NodeContext, check: SpotCheck, timeout: 
             send_request(&context.network, peer, Protocol::Attestation, &AttestationRequest::Prove(request), timeout)
                 .await?
         }
-        _ => match send_request(&context.network, peer, Protocol::Audit, &request, timeout).await {
-            Err(PeerError::Refused(Refusal::Withheld)) if accepts_withheld_refusal(context, check.volume_id) => {
-                return Ok(());
-            }
-            result => result?,
-        },
+        _ => send_request(&context.network, peer, Protocol::Audit, &request, timeout).await?,
     };
     if !check.matches_proofs(&proofs) {
         return Err(PeerError::invalid(
@@ -126,9 +111,9 @@ mod tests {
     use crate::SealerFixture;
     use crate::transfer::serve_protocol;
 
-    /// Returns whether a holder that refuses every request as `withheld` fails an outsider's check.
-    async fn check_refusing_holder(parameters: Parameters) -> bool {
-        let fixture = SealerFixture::start(parameters, 1);
+    #[tokio::test(flavor = "multi_thread")]
+    async fn refusal_of_a_public_chunk_fails_an_outside_check() {
+        let fixture = SealerFixture::start(Parameters::dev(), 1);
         let context = fixture.get_context();
         let mut replicas = fixture.chain.state.get_volume(0).unwrap().replicas.iter();
         let replica = replicas.find(|it| Some(it.operator_id) != context.operator_id).unwrap();
@@ -139,18 +124,6 @@ mod tests {
         context.spawn_service("refusing holder", server);
         let check = SpotCheck { kind: SpotCheckKind::Routine, volume_id: 0, holder_id, version, positions: vec![0] };
         let result = run_check(context, check, Duration::from_secs(60)).await;
-        result.inspect_err(|it| assert_eq!(it.cause, PeerError::Refused(Refusal::Withheld).to_string())).is_err()
-    }
-
-    #[tokio::test(flavor = "multi_thread")]
-    async fn refusal_of_a_public_chunk_fails_an_outside_check() {
-        assert!(check_refusing_holder(Parameters::dev()).await);
-    }
-
-    #[tokio::test(flavor = "multi_thread")]
-    #[should_panic(expected = "known issue: a false refusal passes an outside check in version 3")]
-    async fn refusal_of_a_public_chunk_fails_an_outside_check_in_version3() {
-        let has_failed = check_refusing_holder(Parameters::dev().to_version(3)).await;
-        assert!(has_failed, "known issue: a false refusal passes an outside check in version 3");
+        assert_eq!(result.unwrap_err().cause, PeerError::Refused(Refusal::Withheld).to_string());
     }
 }

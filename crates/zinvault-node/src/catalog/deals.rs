@@ -73,12 +73,7 @@ impl Catalog {
             let mut prover = LazyCell::new(|| self.recent_saves.find_prover(queries[0].volume_id));
             for query in queries {
                 let mut result = match &copy {
-                    Some(copy) => copy.describe_deals(
-                        final_state,
-                        query,
-                        &self.list_matches(final_state, copy, query)?,
-                        &mut table,
-                    ),
+                    Some(copy) => copy.describe_deals(query, &self.list_matches(final_state, copy, query)?, &mut table),
                     None => is_removed.then(Vec::new),
                 };
                 if result.is_none()
@@ -152,13 +147,11 @@ impl Catalog {
 impl FinalCopy<'_> {
     fn describe_deals(
         &self,
-        final_state: &State,
         query: &DealQuery,
         matches: &[(u32, DealEntry)],
         table: &mut SavedProofTable,
     ) -> Option<Vec<StoredDeal>> {
         // A released deal is simply absent, so that the client sends it again under the same id.
-        let has_voided_deals = self.volume.is_truncated && final_state.protocol_version() == 1;
         let mut deals = Vec::new();
         for &(deal_index, entry) in matches {
             if deal_index < self.volume.saved_prefix.deal_count {
@@ -169,8 +162,6 @@ impl FinalCopy<'_> {
                 deals.extend(describe_saved_deal(query, proof, saved_proof_index, build_proof));
             } else if deal_index < self.final_deal_count {
                 deals.push(StoredDeal::Pending(entry));
-            } else if has_voided_deals && deal_index >= self.volume.prefix.deal_count {
-                deals.push(StoredDeal::Voided(entry));
             }
         }
         (!deals.is_empty() || self.final_deal_count == self.volume.prefix.deal_count).then_some(deals)

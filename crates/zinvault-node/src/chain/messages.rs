@@ -14,7 +14,7 @@ pub(super) enum BackfillRequest {
         first: u64,
         last: u64,
     },
-    /// Nodes of one level of the block accumulator, by index. Since version 3.
+    /// Nodes of one level of the block accumulator, by index.
     Nodes {
         level: u32,
         first: u64,

@@ -93,8 +93,7 @@ async fn accept_upload(
     if let Destination::Volume(volume_id) = destination {
         let result = ingest.replicate_upload(upload.clone(), volume_id).await;
         // A volume can fail during a long transfer, which the client then need not repeat.
-        let can_relay = upload.is_streamed && ingest.context.chain.get_view().tip.state.rules().has_upload_order;
-        if result.is_ok() || !can_relay {
+        if result.is_ok() || !upload.is_streamed {
             return result;
         }
     }

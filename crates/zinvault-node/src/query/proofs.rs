@@ -98,8 +98,7 @@ pub(super) async fn wait_until_provable(context: &NodeContext, request: ChainPro
     let last_height = request.seal_height.saturating_add(context.genesis.parameters.confirmation_depth);
     let mut views = context.chain.subscribe();
     let decision = views.wait_for(|view| {
-        let is_version1 = view.tip.state.protocol_version() == 1;
-        let provable_height = if is_version1 { view.tip.block.height } else { view.get_certified_block().height };
+        let provable_height = view.get_certified_block().height;
         !view.is_synced() || (last_height <= provable_height && request.outcome_height <= view.finalized.block.height)
     });
     let _ = tokio::time::timeout(CHAIN_PROOF_WAIT_TIME_UNITS * context.time_unit(), decision).await;
@@ -150,9 +149,7 @@ impl<'a> Prover<'a> {
         let headers =
             (seal_height..=last_height).map(|height| self.read_header(height)).collect::<Result<Vec<_>, _>>()?;
         // The seal block is final here. The blocks on top of it need only a certificate, which comes sooner.
-        let needs_certificate =
-            last_height > self.anchor.header.height && headers.iter().any(|signed| signed.header.protocol_version > 1);
-        let anchor = if needs_certificate {
+        let anchor = if last_height > self.anchor.header.height {
             self.view.prove_certified_block(last_height).map(Arc::new)
         } else {
             Some(self.anchor.clone())
@@ -160,14 +157,11 @@ impl<'a> Prover<'a> {
         let anchor = anchor.ok_or_else(|| {
             WireError::new(ErrorCode::NotFound, format!("the block at height {last_height} is not certified yet"))
         })?;
-        let passes_handover = (headers.last().map(|signed| &signed.header)).is_some_and(|last| {
-            last.height > anchor.header.height && last.voter_set_hash != anchor.header.voter_set_hash
-        });
         let trust_steps = trust_path.lock().extend_to(&anchor, |set_id| self.read_finality_proof(set_id))?;
         Ok(ChainProof {
             trust_steps,
             anchor: Arc::unwrap_or_clone(anchor),
-            next_voters: state.next_voters().filter(|_| passes_handover).map(|voters| voters.as_ref().into()),
+            next_voters: None,
             headers,
             history_path: self.build_history_path(last_height)?,
             outcome_block: (outcome_height > last_height).then(|| self.prove_header(outcome_height)).transpose()?,

@@ -46,21 +46,17 @@ fn seal_job_window(sealer: &Sealer, view: &ChainView, job: &RefreshJob) -> anyho
     let version = stored.as_ref().and_then(|stored| stored.find_version_with(&prefix));
     let version = version.with_context(|| format!("volume {volume_id} is not stored"))?;
     let salt = view.challenge;
-    let window = reseal_positions(sealer, version, positions.clone(), salt, |_| false)?;
+    let window = reseal_positions(sealer, version, positions.clone(), salt)?;
 
     let is_withheld = |entry: &DealEntry| view.tip.state.is_withheld(entry);
     let is_public = |position| !version.deals().find_by_position(position).is_some_and(|(_, it)| is_withheld(it));
-    let has_blank_tickets = view.tip.state.rules().has_blank_tickets;
-    let seal_tickets = || reseal_positions(sealer, version, positions.clone(), salt, is_withheld);
-    let tickets = (has_blank_tickets && !positions.clone().all(is_public)).then(seal_tickets).transpose()?;
-    let SealedChunks { chunks, leaves } = tickets.as_ref().unwrap_or(&window);
-    let best_ticket = leaves.iter().zip(positions.clone()).filter(|(_, it)| has_blank_tickets || is_public(*it)).min();
+    let best_ticket = window.leaves.iter().zip(positions.clone()).filter(|(_, it)| is_public(*it)).min();
     if let Some((_, position)) = best_ticket {
         let deal = (version.deals().find_by_position(position))
             .and_then(|(deal_index, _)| version.deals().build_proof(deal_index, prefix.deal_count))
             .with_context(|| format!("volume {volume_id} has no deal at position {position}"))?;
-        let sealed = Box::new(chunks[(position - positions.start) as usize]);
-        let content_path = if is_withheld(&deal.entry) { Vec::new() } else { version.build_content_path(position)? };
+        let sealed = Box::new(window.chunks[(position - positions.start) as usize]);
+        let content_path = version.build_content_path(position)?;
         let chunk = SealedChunk { sealed, salt, content_path };
         let proof = ChunkProof { position, chunk, deal, replica_path: Vec::new() };
         submit_ticket(sealer, view, TicketProof { kind: TicketKind::Refresh, volume_id, proof });
@@ -95,7 +91,7 @@ pub(super) async fn finish_refresh(
                 anyhow::ensure!(sealer.holder.get_free_disk_bytes() > 0, "the disk is full");
                 let (worker, source) = (sealer.clone(), source.clone());
                 let seal_gap = move || -> anyhow::Result<()> {
-                    let chunks = reseal_positions(&worker, &source, positions.clone(), salt, |_| false)?.chunks;
+                    let chunks = reseal_positions(&worker, &source, positions.clone(), salt)?.chunks;
                     Ok(worker.context.replicas.write_refresh_window(volume_id, positions.start, salt, &chunks)?)
                 };
                 sealer.pool.submit_work(WorkClass::Bulk, seal_gap).await?;
@@ -109,14 +105,12 @@ pub(super) async fn finish_refresh(
     anyhow::bail!("windows of the refresh copy fail their checksums repeatedly")
 }
 
-/// Decodes `positions` of `version`, checks them against their file ids, and seals them under `salt`. It seals
-/// zeros for the deals that pass `is_blank`.
+/// Decodes `positions` of `version`, checks them against their file ids, and seals them under `salt`.
 fn reseal_positions(
     sealer: &Sealer,
     version: &StoredVersion,
     positions: Range<u64>,
     salt: Hash,
-    is_blank: impl Fn(&DealEntry) -> bool,
 ) -> anyhow::Result<SealedChunks> {
     let mut chunks = version.read_plaintext(positions.clone())?;
     let (mut runs, mut remaining_chunks, mut position) = (Vec::new(), &mut chunks[..], positions.start);
@@ -125,9 +119,6 @@ fn reseal_positions(
         let end = entry.end_chunk().min(positions.end);
         let run_chunks;
         (run_chunks, remaining_chunks) = remaining_chunks.split_at_mut((end - position) as usize);
-        if is_blank(entry) {
-            run_chunks.as_flattened_mut().fill(0);
-        }
         let (key, first_index) = (sealer.derive_seal_key(entry), position - entry.first_chunk);
         runs.push(ChunkRun { key, salt, first_index, chunks: run_chunks });
         position = end;

@@ -14,11 +14,10 @@ use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep};
-use zinvault_consensus::{ChainView, UnsyncedReason};
+use zinvault_consensus::ChainView;
 use zinvault_ledger::crypto::PublicKey;
 use zinvault_ledger::light::TrustedVoters;
 use zinvault_ledger::state::State;
-use zinvault_ledger::version::ProtocolVersion;
 use zinvault_ledger::withholding::{OrderScope, compute_next_sequence};
 use zinvault_net::Protocol;
 use zinvault_wire::time::get_current_time_ms;
@@ -28,8 +27,6 @@ use super::peer_protocol::{OrderPage, WithholdingRequest};
 use crate::transfer::{PeerError, send_request};
 use crate::{NodeContext, run_blocking};
 
-/// Every release that executes this version answers [`Protocol::Withholding`].
-const FIRST_SURVEY_VERSION: ProtocolVersion = 4;
 /// A survey ends with the answers of half of the connected operators, or with this many. One honest answer suffices.
 const REQUIRED_ANSWER_COUNT: usize = 4;
 const MAX_CONCURRENT_REQUESTS: usize = 8;
@@ -88,8 +85,6 @@ enum SurveyOutcome {
     Unsynced,
     /// The orders come from voters that this node does not know yet.
     Unverifiable,
-    /// Before [`FIRST_SURVEY_VERSION`]: a peer claims further blocks, and cannot be asked for their orders.
-    Unlisted,
     Synced,
 }
 
@@ -108,7 +103,7 @@ fn has_all_final_orders(view: &ChainView) -> bool {
     let block_age = Duration::from_millis(get_current_time_ms().abs_diff(state.timestamp_ms()));
     let is_recent = view.fault.is_none()
         && block_age < compute_order_lease(Duration::from_millis(state.parameters().time_unit_ms()));
-    view.is_synced() && (is_recent || state.protocol_version() < FIRST_SURVEY_VERSION)
+    view.is_synced() && is_recent
 }
 
 impl MissedOrders {
@@ -125,10 +120,7 @@ impl MissedOrders {
             if last_survey.is_none_or(|survey| survey.renewal_time < request_time) {
                 self.survey_signal.notify_one();
             }
-            if let Some(survey) = last_survey.filter(|survey| request_time <= survey.expiry_time) {
-                if survey.outcome == SurveyOutcome::Unlisted {
-                    context.require_synced()?;
-                }
+            if last_survey.is_some_and(|survey| request_time <= survey.expiry_time) {
                 break;
             }
             let _ = surveys.changed().await;
@@ -191,18 +183,6 @@ pub(super) async fn run_surveys(context: Arc<NodeContext>) -> anyhow::Result<()>
 }
 
 async fn ask_operators(context: &Arc<NodeContext>, view: &Arc<ChainView>, timeout: Duration) -> SurveyOutcome {
-    if view.tip.state.protocol_version() < FIRST_SURVEY_VERSION {
-        // Peers of an earlier release close the link for the request, so only syncing brings the orders.
-        let is_settled = |view: &Arc<ChainView>| {
-            !matches!(view.unsynced_reason, Some(UnsyncedReason::WaitingForPeers | UnsyncedReason::CatchingUp { .. }))
-        };
-        let is_syncing = tokio::time::timeout(timeout, context.chain.subscribe().wait_for(is_settled)).await.is_err();
-        return if is_syncing && !view.peer_progress.has_all_peer_blocks && !context.network.list_peers().is_empty() {
-            SurveyOutcome::Unlisted
-        } else {
-            SurveyOutcome::NoAnswer
-        };
-    }
     let others = view.tip.state.list_operators().filter(|operator| Some(operator.id) != context.operator_id);
     let mut peers = Vec::from_iter(others.map(|operator| operator.keys.transport_key));
     peers.shuffle(&mut rand::rng());
@@ -363,18 +343,5 @@ mod tests {
         assert!(MissedOrders::default().add_orders(&view, &orders).is_err());
         view.peer_progress.proven_voters = Some(TrustedVoters::from_genesis(*state.network_id(), (&voters).into()));
         MissedOrders::default().add_orders(&view, &orders).unwrap();
-    }
-
-    #[tokio::test(flavor = "multi_thread")]
-    async fn unsynced_holder_of_version_3_refuses_reads_only_while_a_peer_has_more_blocks() {
-        let fixture = SealerFixture::start(Parameters::dev().to_version(3), 1);
-        let context = fixture.get_context();
-        fixture.start_co_holders(&context.replicas).await;
-        for has_all_peer_blocks in [false, true] {
-            let mut view = ChainView::clone(&context.chain.get_view());
-            view.peer_progress.has_all_peer_blocks = has_all_peer_blocks;
-            let outcome = ask_operators(context, &Arc::new(view), Duration::from_millis(1)).await;
-            assert_eq!(outcome == SurveyOutcome::Unlisted, !has_all_peer_blocks);
-        }
     }
 }

@@ -279,8 +279,8 @@ mod tests {
     #[tokio::test(flavor = "multi_thread")]
     async fn expired_deal_stays_withheld_until_the_reinstatement_is_final() {
         // `final_index` counts the final orders.
-        for (version, final_index, is_served) in [(3, 1, false), (4, 0, false), (4, 1, false), (4, 2, true)] {
-            let mut fixture = SealerFixture::start(Parameters::dev().to_version(version), 1);
+        for (final_index, is_served) in [(0, false), (1, false), (2, true)] {
+            let mut fixture = SealerFixture::start(Parameters::dev(), 1);
             let mut views = vec![fixture.get_context().chain.get_view()];
             for kind in [OrderKind::Withhold, OrderKind::Reinstate] {
                 let order = build_order(&fixture, kind, Hash([1; 32]));
@@ -297,7 +297,7 @@ mod tests {
             };
             let access = Access { view: view.into(), ..Access::new(fixture.get_context(), Reader::Public) };
             let result = access.check_chunks(fixture.volume_id, &entry, 0..1);
-            assert_eq!(result.is_ok(), is_served, "version {version}, final_index {final_index}");
+            assert_eq!(result.is_ok(), is_served, "final_index {final_index}");
         }
     }
 }

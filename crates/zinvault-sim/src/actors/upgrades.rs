@@ -2,9 +2,13 @@
 
 use rand::Rng;
 use zinvault_consensus::{Action, Message, Response};
+use zinvault_ledger::version::{PROTOCOL_VERSION, ProtocolVersion};
 
 use crate::simulation::Actor;
 use crate::world::{NodeIndex, World};
+
+/// The last protocol version of the binary that is replaced.
+pub const OLD_VERSION: ProtocolVersion = PROTOCOL_VERSION - 1;
 
 /// Restarts each node with the new binary. Until then it neither sends nor decodes anything of a later version.
 pub struct RollingUpgrade {
@@ -12,16 +16,17 @@ pub struct RollingUpgrade {
     upgrade_times_ms: Vec<Option<u64>>,
 }
 
-fn is_known_in_version<const VERSION: u8>(message: &Message) -> bool {
+fn is_known_to_old_release(message: &Message) -> bool {
     match message {
-        Message::Readiness(_) => VERSION > 1,
-        Message::Batch(batch) => batch.is_in_version(VERSION),
-        Message::Candidate { block, .. } | Message::Block { block, .. } => block.header().protocol_version <= VERSION,
+        Message::Batch(batch) => batch.is_in_version(OLD_VERSION),
+        Message::Candidate { block, .. } | Message::Block { block, .. } => {
+            block.header().protocol_version <= OLD_VERSION
+        }
         Message::Response { response, .. } => match response.as_ref() {
             Response::FinalBlocks(blocks) => {
-                blocks.iter().all(|it| it.stored.block.header().protocol_version <= VERSION)
+                blocks.iter().all(|it| it.stored.block.header().protocol_version <= OLD_VERSION)
             }
-            Response::FinalityProof(proof) => proof.header.protocol_version <= VERSION,
+            Response::FinalityProof(proof) => proof.header.protocol_version <= OLD_VERSION,
             _ => true,
         },
         _ => true,
@@ -32,10 +37,9 @@ impl RollingUpgrade {
     /// Upgrades the nodes in the first third of `duration_ms`, except for one, which may lag until its end.
     pub fn new(world: &mut World, duration_ms: u64) -> Self {
         let laggard = world.random.random_range(0..world.nodes.len());
-        let is_version1 = world.final_state.protocol_version() == 1;
         let mut upgrade_times_ms = Vec::new();
         for node in &mut world.nodes {
-            node.inbound_filter = if is_version1 { is_known_in_version::<1> } else { is_known_in_version::<2> };
+            node.inbound_filter = is_known_to_old_release;
             let end_ms = if node.index == laggard { duration_ms } else { duration_ms / 3 };
             upgrade_times_ms.push(Some(world.random.random_range(0..=end_ms)));
         }

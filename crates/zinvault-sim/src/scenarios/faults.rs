@@ -6,7 +6,9 @@ use rand_chacha::ChaCha8Rng;
 use zinvault_ledger::version::PROTOCOL_VERSION;
 
 use super::{ScenarioOptions, start_under_load};
-use crate::actors::{Fault, Load, MembershipChange, Owners, RandomFaults, RollingUpgrade, has_spare_weight};
+use crate::actors::{
+    Fault, Load, MembershipChange, OLD_VERSION, Owners, RandomFaults, RollingUpgrade, has_spare_weight,
+};
 use crate::adversaries::TicketForger;
 use crate::baseline::{Conditions, run_baseline};
 use crate::checks::{REPAIR_DEADLINE_MS, check_exits, check_minimal_quorum, check_recovery};
@@ -98,12 +100,11 @@ pub(super) fn run_random_faults(seed: u64, options: &ScenarioOptions) -> Metrics
     simulation.into_metrics()
 }
 
-/// Starts at `--protocol-version`, or at a released version that the seed selects, and ends at the current one. The load
-/// and the faults go on for long enough that most seeds activate the next version among them.
+/// Starts at the previous protocol version, and ends at the current one. The load and the faults go on for long enough
+/// that most seeds activate it among them.
 pub(super) fn run_upgrade(seed: u64, options: &ScenarioOptions) -> Metrics {
-    let old_version = options.protocol_version.unwrap_or(1 + (seed % u64::from(PROTOCOL_VERSION - 1)) as u8);
     let options = ScenarioOptions {
-        protocol_version: Some(old_version),
+        protocol_version: Some(OLD_VERSION),
         blocks: options.blocks.or(Some(180)),
         ..options.clone()
     };
@@ -116,31 +117,30 @@ pub(super) fn run_upgrade(seed: u64, options: &ScenarioOptions) -> Metrics {
     simulation.add_actor(RandomFaults::new(ALL_FAULTS, mean_gap_ms, duration_ms));
     simulation.run_for(duration_ms);
 
-    let activated_share = f64::from(simulation.world.final_state.protocol_version() > old_version);
+    let activated_share = f64::from(is_upgraded(&simulation.world));
     simulation.world.metrics.set_figure("mean_activated_during_faults", activated_share);
     check_recovery(&mut simulation);
-    check_activations(&mut simulation);
+    check_activation(&mut simulation);
     check_recovery(&mut simulation);
     simulation.into_metrics()
 }
 
-/// Checks that each remaining version starts within the deadline, and within two handovers of the end of its notice.
-fn check_activations(simulation: &mut Simulation) {
+fn is_upgraded(world: &World) -> bool {
+    world.final_state.protocol_version() != OLD_VERSION
+}
+
+/// Checks that the new version starts within the deadline, and within two handovers of the end of its notice.
+fn check_activation(simulation: &mut Simulation) {
     /// The notice, the greatest clock offset at its signing, and one period of announcements.
     const READINESS_MS: u64 = 60_000 + 90_000 + 40_000;
 
     let get_set_id = |world: &World| world.final_state.voters().set_id;
-    for version in simulation.world.final_state.protocol_version() + 1..=PROTOCOL_VERSION {
-        let is_active = |world: &World| world.final_state.protocol_version() >= version;
-        simulation.run_until(READINESS_MS, is_active);
-        let last_set_id = get_set_id(&simulation.world) + 2;
-        simulation
-            .run_until(REPAIR_DEADLINE_MS - READINESS_MS, |world| is_active(world) || get_set_id(world) >= last_set_id);
-        if !is_active(&simulation.world) {
-            return simulation
-                .world
-                .report_violation(Property::Progress, format!("version {version} has not activated"));
-        }
+    simulation.run_until(READINESS_MS, is_upgraded);
+    let last_set_id = get_set_id(&simulation.world) + 2;
+    simulation
+        .run_until(REPAIR_DEADLINE_MS - READINESS_MS, |world| is_upgraded(world) || get_set_id(world) >= last_set_id);
+    if !is_upgraded(&simulation.world) {
+        simulation.world.report_violation(Property::Progress, format!("version {PROTOCOL_VERSION} has not activated"));
     }
 }
 

@@ -16,11 +16,13 @@ use zinvault_links::LinkModel;
 
 pub use self::latency::Condition;
 use self::mass_failure::Hindrance;
+use crate::actors::OLD_VERSION;
 use crate::actors::{Clients, Load};
 use crate::adversaries::HolderStrategy;
-use crate::config::{WorldConfig, convert_to_version1};
+use crate::config::WorldConfig;
 use crate::report::Metrics;
 use crate::simulation::Simulation;
+use zinvault_ledger::version::PROTOCOL_VERSION;
 
 /// The uploads a minute at a filing deadline.
 const PEAK_UPLOADS_PER_MINUTE: u64 = 20_000;
@@ -34,7 +36,7 @@ pub enum Scenario {
     RandomFaults,
     /// Operators join and founders leave during random faults
     Membership,
-    /// A network of protocol version 1 upgrades to version 2, one node at a time, during random faults
+    /// A network of the previous protocol version upgrades, one node at a time, during random faults
     Upgrade,
     /// An operator offers blocks whose tickets it did not seal
     ForgedTickets,
@@ -112,7 +114,7 @@ pub struct ScenarioOptions {
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=1 << 24))]
     pub file_bytes: Option<u32>,
     /// Rules with which the network starts [default: the latest]
-    #[arg(long, value_parser = clap::value_parser!(u8).range(1..=i64::from(zinvault_ledger::version::PROTOCOL_VERSION)))]
+    #[arg(long, value_parser = clap::value_parser!(u8).range(i64::from(OLD_VERSION)..=i64::from(PROTOCOL_VERSION)))]
     pub protocol_version: Option<u8>,
     /// The attacker's share of the weight, above 0 and below 1
     #[arg(long, value_parser = parse_share)]
@@ -120,7 +122,7 @@ pub struct ScenarioOptions {
     /// What the members of `dishonest-holders` do, in equal groups [default: all]
     #[arg(long, value_delimiter = ',')]
     pub strategies: Vec<HolderStrategy>,
-    /// Set a ledger parameter of that version, unless the scenario sets it itself
+    /// Set a ledger parameter, unless the scenario sets it itself
     #[arg(long = "set", value_name = "PARAMETER=VALUE", value_parser = parse_override)]
     pub overrides: Vec<(String, String)>,
     /// What happens in the scenario `latency`
@@ -144,11 +146,7 @@ fn parse_override(text: &str) -> Result<(String, String), String> {
 impl ScenarioOptions {
     /// Checks the names and values of `overrides`.
     pub fn validate(&self) -> Result<(), String> {
-        let parameters = match self.protocol_version {
-            Some(1) => convert_to_version1(&Parameters::production(), &self.overrides)?,
-            _ => self.override_parameters(Parameters::production())?,
-        };
-        parameters.validate().map_err(|error| error.to_string())
+        self.override_parameters(Parameters::production())?.validate().map_err(|error| error.to_string())
     }
 
     fn override_parameters(&self, mut parameters: Parameters) -> Result<Parameters, String> {
@@ -168,14 +166,8 @@ impl ScenarioOptions {
         config.millicores = self.millicores.map_or(config.millicores, u64::from);
         config.peak_uploads_per_minute = self.uploads_per_minute.map(u64::from);
         config.mean_file_bytes = self.file_bytes.map_or(config.mean_file_bytes, u64::from);
-        if self.protocol_version == Some(1) {
-            config.version1_overrides = Some(self.overrides.clone());
-        } else {
-            config.parameters = self.override_parameters(config.parameters).expect("the options have been validated");
-            if let Some(version) = self.protocol_version {
-                config.parameters = config.parameters.to_version(version);
-            }
-        }
+        config.parameters = self.override_parameters(config.parameters).expect("the options have been validated");
+        config.parameters = config.parameters.to_version(self.protocol_version.unwrap_or(PROTOCOL_VERSION));
         let (min_ms, max_ms) =
             (self.min_delay_ms.into(), self.max_delay_ms.map_or(*config.link_delay_ms.end(), u64::from));
         WorldConfig { link_delay_ms: min_ms..=max_ms.max(min_ms), link_model: self.link_model, ..config }

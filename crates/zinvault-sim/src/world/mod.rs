@@ -38,7 +38,7 @@ pub use self::network::Network;
 pub use self::node::Node;
 pub use self::streams::StreamKind;
 use self::streams::StreamWindows;
-use crate::config::{Detail, WorldConfig, convert_to_version1};
+use crate::config::{Detail, WorldConfig};
 use crate::report::{Metrics, Property, to_seconds};
 
 /// An index into [`World::nodes`].
@@ -84,10 +84,7 @@ pub struct World {
 
 impl World {
     /// Builds the genesis document and starts every node.
-    pub fn new(mut config: WorldConfig) -> Self {
-        if let Some(overrides) = &config.version1_overrides {
-            config.parameters = convert_to_version1(&config.parameters, overrides).expect("the overrides are valid");
-        }
+    pub fn new(config: WorldConfig) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(config.seed);
         let mut genesis = build_genesis(config.parameters.clone(), config.operator_count, config.account_count);
         // The network id seeds the witness schedule and the assignment of holders.

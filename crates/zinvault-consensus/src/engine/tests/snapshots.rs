@@ -7,9 +7,9 @@ use zinvault_ledger::crypto::PublicKey;
 use zinvault_ledger::genesis::GenesisAccount;
 use zinvault_ledger::test_utils::{Holdings, TestChain};
 
-use super::network::{ALL_NODES, Network, OBSERVER};
+use super::network::{Network, OBSERVER};
 use super::probe::Probe;
-use super::{OPERATOR_COUNT, derive_peer_id, start_chain};
+use super::{derive_peer_id, start_chain};
 use crate::message::TARGET_MESSAGE_LENGTH;
 use crate::*;
 
@@ -29,9 +29,6 @@ struct Fixture {
 }
 
 static FIXTURE: LazyLock<Fixture> = LazyLock::new(|| build_fixture(start_chain()));
-/// A chain whose state root does not commit to the length of a snapshot.
-static VERSION3_FIXTURE: LazyLock<Fixture> =
-    LazyLock::new(|| build_fixture(TestChain::new(start_chain().genesis.parameters.to_version(3), OPERATOR_COUNT, 1)));
 
 /// The order in which a peer answers the requests in flight.
 #[derive(Clone, Copy)]
@@ -47,12 +44,6 @@ fn build_fixture(mut chain: TestChain) -> Fixture {
     chain.genesis.accounts.extend(keys.take(36_000).map(|key| GenesisAccount { key, balance: 1 }));
     chain.holdings = Holdings::new(&chain.genesis);
     let mut network = Network::start_from_chain(chain);
-    let version = network.get_view(0).finalized.state.protocol_version();
-    if version == 3 {
-        // With the default notice, the chain would upgrade before its snapshot.
-        network.nodes.iter_mut().for_each(|node| node.config.upgrade_notice_ms = Some(86_400_000));
-        network.start_nodes(ALL_NODES);
-    }
     // The chain ends at a snapshot.
     for height in 17.. {
         network.wait_until_final(0..1, height);
@@ -61,7 +52,6 @@ fn build_fixture(mut chain: TestChain) -> Fixture {
             break;
         }
     }
-    assert_eq!(network.get_view(0).finalized.state.protocol_version(), version);
     let archive_store = network.nodes[0].store.clone();
     let mut store = archive_store.clone();
     store.prune_blocks(u64::MAX);
@@ -79,10 +69,6 @@ impl Probe {
         Self { engine: Engine::new(now_ms, config, RealBackend, StoredChain::default(), None).unwrap(), now_ms }
     }
 
-    fn get_fixture(&self) -> &'static Fixture {
-        if self.engine.finalized.state.protocol_version() == 3 { &VERSION3_FIXTURE } else { &FIXTURE }
-    }
-
     fn deliver_from_peer(&mut self, index: usize, message: &Message) {
         let verdict = self.engine.handle_message(self.now_ms, derive_peer_id(index), Delivery::Direct, message);
         assert_eq!(verdict, Verdict::Accept);
@@ -94,7 +80,7 @@ impl Probe {
 
     fn connect_peer(&mut self, index: usize) {
         self.engine.handle_peer_connected(self.now_ms, derive_peer_id(index));
-        self.deliver_status(index, self.get_fixture().status);
+        self.deliver_status(index, FIXTURE.status);
     }
 
     /// Takes the latest unanswered request to the peer at `index`, so parts are answered out of order.
@@ -137,7 +123,7 @@ impl Probe {
     ) -> (usize, Vec<(usize, MessageError)>) {
         let (mut part_count, mut errors) = (0, Vec::new());
         while let Some(request) = self.take_request_in_order(index, order) {
-            let Ok(Message::Response { mut response, .. }) = serve_request(&self.get_fixture().store, request) else {
+            let Ok(Message::Response { mut response, .. }) = serve_request(&FIXTURE.store, request) else {
                 panic!("no response to {request:?}");
             };
             if let Request::SnapshotBytes { .. } = request {
@@ -157,7 +143,7 @@ impl Probe {
     /// Answers one request from the archive store, with at most `block_count` blocks.
     fn serve_blocks(&mut self, index: usize, block_count: usize, includes_certificates: bool) {
         let Some(request) = self.take_request(index) else { return };
-        let Ok(mut message) = serve_request(&self.get_fixture().archive_store, request);
+        let Ok(mut message) = serve_request(&FIXTURE.archive_store, request);
         if let Message::Response { response, .. } = &mut message
             && let Response::FinalBlocks(blocks) = Arc::make_mut(response)
         {
@@ -172,7 +158,7 @@ impl Probe {
     }
 
     fn has_caught_up(&self) -> bool {
-        self.engine.finalized.block == self.get_fixture().status.finalized
+        self.engine.finalized.block == FIXTURE.status.finalized
     }
 }
 
@@ -212,30 +198,6 @@ fn slow_peer_is_kept_until_the_deadline() {
     probe.connect_peer(HONEST_PEER);
     let delay_ms = 4 * probe.engine.timing.download_timeout_ms / PART_COUNT as u64 - 1;
     assert_eq!(probe.serve_snapshot(HONEST_PEER, delay_ms), PART_COUNT);
-    assert!(probe.has_caught_up());
-}
-
-#[test]
-fn slow_peer_with_an_inflated_length_is_replaced_at_the_deadline_in_version_3() {
-    let mut probe = Probe::start_with_empty_store(&VERSION3_FIXTURE, false);
-    probe.connect_peer(FAULTY_PEER);
-    let delay_ms = probe.engine.timing.download_timeout_ms / 5;
-    let (part_count, errors) =
-        probe.serve_edited_snapshot(FAULTY_PEER, delay_ms, ResponseOrder::NewestFirst, |request, response| {
-            match (request, response) {
-                (_, Response::SnapshotInfo(info)) => info.length = 1 << 30,
-                // The first part stays valid, since the node checks its format version.
-                (Request::SnapshotBytes { offset: 1.., .. }, response) => {
-                    *response = Response::SnapshotBytes(vec![0; TARGET_MESSAGE_LENGTH])
-                }
-                _ => {}
-            }
-        });
-    assert_eq!(errors, []);
-    // The deadline coincides with the 20th part, and three more are requested by then.
-    assert_eq!(part_count, 23);
-    probe.connect_peer(HONEST_PEER);
-    probe.serve_snapshot(HONEST_PEER, 0);
     assert!(probe.has_caught_up());
 }
 

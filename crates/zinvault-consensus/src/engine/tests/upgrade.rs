@@ -11,11 +11,11 @@ use super::network::{ALL_NODES, Network, OBSERVER};
 use super::{OPERATOR_COUNT, derive_peer_id};
 use crate::*;
 
+const OLD_VERSION: u8 = PROTOCOL_VERSION - 1;
 const NEXT_VERSION: u8 = PROTOCOL_VERSION + 1;
 
-fn start_old_network(old_version: u8, notice_ms: u64) -> Network {
-    let parameters = Parameters { epoch_ms: 12_000, ..Parameters::dev() };
-    let parameters = if old_version == 1 { parameters.to_version1() } else { parameters.to_version(old_version) };
+fn start_old_network(notice_ms: u64) -> Network {
+    let parameters = Parameters { epoch_ms: 12_000, ..Parameters::dev() }.to_version(OLD_VERSION);
     let mut network = Network::start_from_chain(TestChain::new(parameters, OPERATOR_COUNT, 1));
     network.nodes.iter_mut().for_each(|node| node.config.upgrade_notice_ms = Some(notice_ms));
     network.start_nodes(ALL_NODES);
@@ -23,12 +23,12 @@ fn start_old_network(old_version: u8, notice_ms: u64) -> Network {
 }
 
 /// Makes the first `laggard_count` nodes act as the old release: they see no readiness and no block of a later version.
-fn set_laggards(network: &mut Network, old_version: u8, laggard_count: usize) {
+fn set_laggards(network: &mut Network, laggard_count: usize) {
     network.filter = Box::new(move |from, to, message| {
         let is_unknown = match &message {
             Message::Readiness(_) | Message::Response { .. } => true,
             Message::Candidate { block, .. } | Message::Block { block, .. } => {
-                block.header().protocol_version > old_version
+                block.header().protocol_version > OLD_VERSION
             }
             _ => false,
         };
@@ -50,18 +50,14 @@ fn sign_readiness(network: &Network, index: usize, version: u8, not_before_ms: u
 
 #[test]
 fn five_sixths_activate_and_a_laggard_and_an_empty_node_catch_up() {
-    (1..PROTOCOL_VERSION).for_each(activate_with_laggard);
-}
-
-fn activate_with_laggard(old_version: u8) {
-    let is_upgraded = |view: &ChainView| view.finalized.state.protocol_version() > old_version;
-    let mut network = start_old_network(old_version, 0);
-    set_laggards(&mut network, old_version, 2);
+    let is_upgraded = |view: &ChainView| view.finalized.state.protocol_version() > OLD_VERSION;
+    let mut network = start_old_network(0);
+    set_laggards(&mut network, 2);
     network.stop_nodes([OBSERVER]);
     network.wait_until_final(0..OPERATOR_COUNT, 26);
     assert!(!is_upgraded(&network.get_view(6)));
 
-    set_laggards(&mut network, old_version, 1);
+    set_laggards(&mut network, 1);
     network.wait_for_views(1..OPERATOR_COUNT, is_upgraded);
     let state = network.get_view(1).finalized.state.clone();
     let volume_id = state.list_open_volumes().find(|it| it.find_replica(&derive_operator_id(0)).is_none()).unwrap().id;
@@ -72,7 +68,7 @@ fn activate_with_laggard(old_version: u8) {
     network.run_for(40_000);
     assert!(!is_upgraded(&network.get_view(0)));
 
-    set_laggards(&mut network, old_version, 0);
+    set_laggards(&mut network, 0);
     network.start_nodes([0, 1, OBSERVER]);
     network.wait_for_views(ALL_NODES, |view| is_upgraded(view) && view.is_synced() && !view.is_abstaining);
     // The quorum now needs the former laggard.
@@ -83,12 +79,8 @@ fn activate_with_laggard(old_version: u8) {
 
 #[test]
 fn notice_is_kept_despite_backdating_voters_and_is_not_extended_by_restarts() {
-    (1..PROTOCOL_VERSION).for_each(activate_after_notice);
-}
-
-fn activate_after_notice(old_version: u8) {
-    let is_upgraded = |view: &ChainView| view.finalized.state.protocol_version() > old_version;
-    let mut network = start_old_network(old_version, 100_000);
+    let is_upgraded = |view: &ChainView| view.finalized.state.protocol_version() > OLD_VERSION;
+    let mut network = start_old_network(100_000);
     let start_ms = network.now_ms;
     (0..2).for_each(|index| network.nodes[index].config.upgrade_notice_ms = Some(0));
     for index in 0..OPERATOR_COUNT {
@@ -104,15 +96,11 @@ fn activate_after_notice(old_version: u8) {
     assert!((100_000..150_000).contains(&(network.now_ms - start_ms)));
 }
 
-/// The smaller side has no readiness and extends version 1 from the same handover. Neither side has a quorum.
+/// The smaller side has no readiness and extends the old version from the same handover. Neither side has a quorum.
 #[test]
 fn forks_of_both_versions_converge() {
-    (1..PROTOCOL_VERSION).for_each(activate_on_one_fork);
-}
-
-fn activate_on_one_fork(old_version: u8) {
-    let is_upgraded = |view: &ChainView| view.finalized.state.protocol_version() > old_version;
-    let mut network = start_old_network(old_version, 0);
+    let is_upgraded = |view: &ChainView| view.finalized.state.protocol_version() > OLD_VERSION;
+    let mut network = start_old_network(0);
     network.filter =
         Box::new(|_, to, message| (to >= 3 || !matches!(message, Message::Readiness(_))).then_some(message));
     network.wait_for_views(ALL_NODES, |view| view.tip.state.is_handover());
@@ -121,7 +109,7 @@ fn activate_on_one_fork(old_version: u8) {
     network.wait_for_views(ALL_NODES, |view| view.tip.block.height >= handover_height + 3);
     assert_eq!(
         [0, 3].map(|index| network.get_view(index).tip.state.protocol_version()),
-        [old_version, old_version + 1]
+        [OLD_VERSION, OLD_VERSION + 1]
     );
     network.partition_at(0);
     network.wait_for_views(ALL_NODES, is_upgraded);

@@ -141,20 +141,20 @@ impl Protocol {
         let mut counted_indices = BTreeSet::new();
         let get_gossip_key = |index| (set_id, round, kind, target, index);
         let is_new = |index| step.is_none_or(|step| step.is_new_vote(index, &target));
-        let mut is_useful = |index| match (&membership.grid, delivery) {
-            (None, _) => is_new(index),
-            (Some(grid), Delivery::Direct) => {
+        let mut is_useful = |index| match delivery {
+            Delivery::Direct => {
                 let is_needed = is_new(index) && missing_weight > 0;
                 // A second vote of an equivocator adds no weight to its target.
                 if is_needed && step.is_none_or(|step| step.is_silent(index)) && counted_indices.insert(index) {
                     let voter = membership.voters.voters.get(usize::from(index));
                     missing_weight = missing_weight.saturating_sub(voter.map_or(0, |voter| voter.weight));
                 }
-                let is_relayed = || index == membership.own_index || grid.is_relay_for(context, index, target.height);
+                let is_relayed =
+                    || index == membership.own_index || membership.grid.is_relay_for(context, index, target.height);
                 is_needed || (is_new(index) && is_relayed())
             }
             // Gossip must pass through the voters that have received the vote directly.
-            (Some(_), Delivery::Gossip) => {
+            Delivery::Gossip => {
                 let is_stored = step.is_some_and(|step| step.has_first_vote(index, &target));
                 is_new(index) || (is_stored && !self.gossiped_votes.contains(&get_gossip_key(index)))
             }
@@ -165,15 +165,13 @@ impl Protocol {
         if verdict != Verdict::Accept {
             return verdict;
         }
-        if let Some(grid) = &mut membership.grid {
-            if delivery == Delivery::Gossip {
-                self.gossiped_votes.extend(votes.signatures.iter().map(|&(index, _)| get_gossip_key(index)));
-                votes.signatures.retain(|&(index, _)| is_new(index));
-            }
-            grid.queue_relays(context, &votes);
-            if !is_decided && !votes.signatures.is_empty() {
-                context.actions.push_back(FinalityAction::FloodVotes(votes.clone()));
-            }
+        if delivery == Delivery::Gossip {
+            self.gossiped_votes.extend(votes.signatures.iter().map(|&(index, _)| get_gossip_key(index)));
+            votes.signatures.retain(|&(index, _)| is_new(index));
+        }
+        membership.grid.queue_relays(context, &votes);
+        if !is_decided && !votes.signatures.is_empty() {
+            context.actions.push_back(FinalityAction::FloodVotes(votes.clone()));
         }
         match rounds {
             Some((rounds, _)) => rounds.insert_votes(context, &votes, source),
@@ -231,7 +229,7 @@ impl Protocol {
 
     fn answer_request(&mut self, context: &mut Context, source: Option<PublicKey>, request: &RoundRequest) -> Verdict {
         let Some(peer) = source.filter(|&peer| self.timers.admit_reply(context, peer)) else { return Verdict::Ignore };
-        let (has_lock_votes, depth) = (self.certificates.voters.has_lock_votes(), context.config.confirmation_depth);
+        let depth = context.config.confirmation_depth;
         // The peer's last final block is at most `confirmation_depth` below its certified one.
         let is_needed = |known: &&Arc<Certificate>| {
             known.target.height + if known.is_lock_quorum() { depth } else { 0 } > request.certified_height
@@ -247,12 +245,7 @@ impl Protocol {
             .headers
             .extend(self.ancestry.list_headers(self.ancestry.certified(), request.certified_height).cloned());
         let message = match &self.certificates.conflict {
-            Some(conflict) if has_lock_votes => FinalityMessage::Conflict(conflict.clone()),
-            Some(conflict) => {
-                snapshot.certificates = vec![conflict.lower.clone(), conflict.higher.clone()];
-                snapshot.headers.extend_from_slice(&conflict.headers);
-                FinalityMessage::RoundSnapshot(Arc::new(snapshot))
-            }
+            Some(conflict) => FinalityMessage::Conflict(conflict.clone()),
             None => FinalityMessage::RoundSnapshot(Arc::new(snapshot)),
         };
         context.actions.push_back(FinalityAction::Send { peer, message });

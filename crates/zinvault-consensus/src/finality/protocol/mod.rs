@@ -145,7 +145,7 @@ impl Protocol {
         let min_lock_height = *self.get_lock_window(context).start();
         for membership in self.memberships.values_mut().flatten() {
             membership.locks.by_height.retain(|&height, _| height >= min_lock_height);
-            membership.grid.iter_mut().for_each(|grid| grid.flush_relays(context, has_advanced));
+            membership.grid.flush_relays(context, has_advanced);
         }
         let estimate = self.session.as_ref().and_then(|session| session.get_estimate(context.host, &mut self.ancestry));
         self.estimate = estimate.map(|block| (block, self.ancestry.is_available(context.host, &block)));
@@ -230,9 +230,7 @@ impl Protocol {
         let Some(certificate) = certificate else { return false };
         let Some(membership) = self.get_membership(certificate.set_id) else { return false };
         // While lock quorums follow promptly, their relay covers the certificate.
-        let expects_lock_quorum = membership.voters.has_lock_votes()
-            && !certificate.is_lock_quorum()
-            && !self.timers.is_gossiping_votes(context);
+        let expects_lock_quorum = !certificate.is_lock_quorum() && !self.timers.is_gossiping_votes(context);
         let delay_ms = membership.compute_relay_delay_ms(context, &certificate)
             + if expects_lock_quorum { context.config.delay_bound_ms } else { 0 };
         let (relay, arrival_ms) = (Relay::DueAt(context.now_ms + delay_ms), context.now_ms);
@@ -248,9 +246,8 @@ impl Protocol {
         if let Some((estimate, false)) = self.estimate {
             missing_blocks.push((estimate, None));
         }
-        let has_lock_votes = self.certificates.voters.has_lock_votes();
-        let has_waiting_block = (has_lock_votes && certified.height > finalized_height)
-            || context.host.find_best_descendant(&certified) != certified;
+        let has_waiting_block =
+            certified.height > finalized_height || context.host.find_best_descendant(&certified) != certified;
         let mut has_pending_work = has_waiting_block || !missing_blocks.is_empty();
         if let Some(Session { rounds, .. }) = &self.session {
             missing_blocks.extend(rounds.list_missing_blocks(context.host, certified));
@@ -258,7 +255,7 @@ impl Protocol {
                 rounds.certified_round >= rounds.current_round || rounds.get_current_weight(VoteKind::Prevote) > 0;
         }
         self.timers.fetch_blocks(context, &missing_blocks);
-        let expects_finality = has_lock_votes && has_waiting_block && self.can_sign(context);
+        let expects_finality = has_waiting_block && self.can_sign(context);
         let starts_gossip = self.timers.poll_stall(context, expects_finality.then_some(finalized_height));
         let retry = self.timers.take_due_retry(context, has_pending_work);
         if starts_gossip || retry == Some(Retry::RepeatVotesAndRequestRound) {
@@ -291,8 +288,7 @@ impl Protocol {
             Startup::Syncing | Startup::Complete => None,
         };
         let session_deadline = self.session.as_ref().and_then(Session::poll_timeout);
-        let flush_deadlines =
-            self.memberships.values().map(|membership| membership.as_ref()?.grid.as_ref()?.poll_timeout());
+        let flush_deadlines = self.memberships.values().map(|membership| membership.as_ref()?.grid.poll_timeout());
         let lock_deadlines = self.memberships.values().flatten().map(|membership| membership.locks.poll_timeout());
         let deadlines =
             [startup_deadline, session_deadline, self.certificates.poll_timeout(), self.timers.poll_timeout()];

@@ -29,8 +29,7 @@ impl Protocol {
             return false;
         }
         let mut compare_block = |block| self.ancestry.compare_block(context.host, block);
-        let mut sets =
-            self.memberships.values().flatten().map(|it| &it.voters).filter(|voters| voters.has_lock_votes());
+        let mut sets = self.memberships.values().flatten().map(|it| &it.voters);
         let vote = sets.find_map(|voters| {
             let target = self.certificates.get_round_certificate(voters.set_id)?.target;
             let vote = MarkedVote { round_id: (voters.set_id, LOCK_ROUND), kind: VoteKind::Lock, target };
@@ -69,10 +68,8 @@ impl Protocol {
         } else if let Some(session) = self.session.as_mut().filter(|session| session.rounds.is_in_window(batch.round)) {
             session.rounds.insert_votes(context, &batch, None);
         }
-        if let Some(grid) = &membership.grid {
-            grid.send_own_vote(context, batch.clone());
-        }
-        if needs_gossip || membership.grid.is_none() {
+        membership.grid.send_own_vote(context, batch.clone());
+        if needs_gossip {
             context.publish_message(FinalityMessage::Votes(batch));
         }
     }

@@ -233,30 +233,6 @@ fn node_that_becomes_unsynced_still_waits() {
 }
 
 #[test]
-fn sets_of_version_1_use_only_the_messages_and_marks_of_version_1() {
-    let mut network = TestNetwork::new(0, &[1; 4], 0..5);
-    network.set_first_lock_set(2);
-    network.run_for((2 * EPOCH_LENGTH - 1) * BLOCK_INTERVAL_MS);
-    assert_eq!(network.sent_to_voters, []);
-    for message in &network.published {
-        let is_known = match message {
-            FinalityMessage::Votes(votes) => votes.kind != VoteKind::Lock,
-            other => matches!(other, FinalityMessage::Certificate(certificate) if !certificate.is_lock_quorum()),
-        };
-        assert!(is_known, "{message:?}");
-    }
-    assert!(!format!("{:?}", network.nodes[0].mark).contains("Lock"));
-    let target = network.nodes[0].finality.get_certified();
-    assert_eq!(gossip_lock_quorum(&mut network, target), Verdict::Reject);
-    assert_eq!(
-        gossip_message(&mut network, |network| FinalityMessage::Votes(make_locks(network, target, &[1]))),
-        Verdict::Reject
-    );
-    assert_progress(&mut network, 6 * BLOCK_INTERVAL_MS, "in the first set with lock votes");
-    assert_eq!(list_own_locks(&network)[0].height, 2 * EPOCH_LENGTH + 1);
-}
-
-#[test]
 fn precommits_above_the_base_of_a_restart_certify_nothing() {
     let (mut network, [base, _]) = start_voter();
     let child = network.make_block(base);

@@ -191,12 +191,9 @@ fn own_vote_that_the_mark_lacks_starts_an_abstention_that_survives_a_restart() {
 /// Voter 0 runs on two nodes, so it equivocates. Every finalization is checked against all earlier ones.
 #[test]
 fn random_faults_never_split_the_chain_or_stop_it_for_good() {
-    for (seed, first_lock_set_id) in
-        (0..60).flat_map(|seed| [(seed, [0, 0, 1, 2][seed as usize / 4 % 4]), (seed, u64::MAX)])
-    {
+    for seed in 0..120 {
         let voter_count = 4 + seed as usize % 4;
         let mut network = TestNetwork::new(seed, &vec![1; voter_count], (0..=voter_count).chain([0]));
-        network.set_first_lock_set(first_lock_set_id);
         network.producer_count = 3;
         for _ in 0..30 {
             inject_random_fault(&mut network);

@@ -9,6 +9,7 @@ use zinvault_ledger::certificate::{BlockRef, Certificate};
 use zinvault_ledger::crypto::{PublicKey, Signature, SignatureCheck, SigningDigest, VrfPublicKey};
 use zinvault_ledger::header::Header;
 use zinvault_ledger::ids::OperatorId;
+use zinvault_ledger::version::PROTOCOL_VERSION;
 use zinvault_ledger::voters::{Voter, VoterSet};
 use zinvault_seal::Hash;
 
@@ -36,8 +37,6 @@ pub struct TestHost {
     pub weights: Vec<u64>,
     pub headers: BTreeMap<Hash, Header>,
     pub finalized: BlockRef,
-    /// The sets before this one are of version 1.
-    pub first_lock_set_id: u64,
     pub is_synced: bool,
     pub restart_height: Option<u64>,
 }
@@ -70,7 +69,7 @@ impl FinalityHost for TestHost {
         };
         let voters = self.weights.iter().enumerate().map(to_voter).collect();
         let set_id = block.height / EPOCH_LENGTH;
-        Some(Arc::new(VoterSet { set_id, protocol_version: 1 + u8::from(set_id >= self.first_lock_set_id), voters }))
+        Some(Arc::new(VoterSet { set_id, protocol_version: PROTOCOL_VERSION, voters }))
     }
 
     fn get_final_voter_set(&self, set_id: u64) -> Option<Arc<VoterSet>> {
@@ -179,7 +178,6 @@ impl TestNetwork {
             weights: weights.to_vec(),
             headers: BTreeMap::new(),
             finalized: GENESIS,
-            first_lock_set_id: 0,
             is_synced: true,
             restart_height: None,
         };
@@ -208,15 +206,6 @@ impl TestNetwork {
         let node = &self.nodes[index];
         self.nodes[index] =
             TestNode::start(self.now_ms, node.key_index, node.disk.clone(), node.mark.clone(), node.side);
-    }
-
-    /// Restarts all nodes from genesis, with version 1 in the sets before `set_id`.
-    pub fn set_first_lock_set(&mut self, set_id: u64) {
-        self.empty_disk.host.first_lock_set_id = set_id;
-        for index in 0..self.nodes.len() {
-            self.nodes[index].disk = self.empty_disk.clone();
-            self.restart_node(index);
-        }
     }
 
     pub fn remove_last_node(&mut self) {

@@ -117,9 +117,6 @@ pub(in crate::chain) async fn fill_page_roots(
         });
         let mut nodes = read_nodes.await?;
         if !is_valid(&nodes) {
-            // A node of an earlier version bans the sender of this request.
-            let is_supported = context.chain.get_view().finalized.state.rules().shards_old_headers;
-            ensure!(is_supported, "the nodes below {id:?} are missing until their headers are backfilled");
             let store_nodes = move |context: &Arc<NodeContext>, nodes: &[Hash]| {
                 let nodes = Vec::from_iter(nodes.iter().rev().copied());
                 ensure!(is_valid(&nodes), "the nodes of level {level} do not have the root of {id:?}");

@@ -27,9 +27,6 @@ const PAGES_PER_REQUEST: u64 = 64;
 
 /// Finds the height from which the node keeps all headers and proofs once `state` is final. It starts a segment.
 pub(in crate::chain) async fn find_recent_start(context: &Arc<NodeContext>, state: &State) -> Result<Height> {
-    if !state.rules().shards_old_headers {
-        return Ok(0);
-    }
     let state = state.clone();
     use_store(context, move |_, store| {
         let segment = store.get_segment(SegmentKind::Headers, store.find_retention_start(0, &state));

@@ -2,7 +2,7 @@
 //!
 //! A commit is the upload of a small file, followed by an account record that names it.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -20,9 +20,9 @@ const COMMIT_BYTES: u64 = 2_048;
 /// The length of the log at which a gateway compacts it.
 const COMMIT_LOCATION_COUNT: usize = 32;
 
-/// Builds the entry that names an uploaded file, if the network has catalog logs.
+/// Builds the entry that names an uploaded file, if the run has catalog traffic.
 pub(super) fn build_entry(world: &mut World) -> Option<AttachedEntry> {
-    (world.config.has_catalog_traffic && world.final_state.rules().has_catalog_log).then(|| AttachedEntry {
+    world.config.has_catalog_traffic.then(|| AttachedEntry {
         file_id: world.content.get_file_digest(ENTRY_BYTES.into()).file_id,
         size: ENTRY_BYTES,
     })
@@ -31,35 +31,26 @@ pub(super) fn build_entry(world: &mut World) -> Option<AttachedEntry> {
 /// The commits that are scheduled or under way. An account has one at a time.
 #[derive(Default)]
 pub(super) struct Commits {
-    /// For each account with a commit, whether it has had a receipt since that started.
-    has_later_receipt: BTreeMap<PublicKey, bool>,
+    account_keys: BTreeSet<PublicKey>,
     scheduled: Vec<Arrival>,
 }
 
 impl Commits {
     /// Takes the commits whose upload starts now.
     pub fn take_due_commits(&mut self, now_ms: u64) -> Vec<Arrival> {
-        let due: Vec<_> = self.scheduled.extract_if(.., |commit| commit.time_ms <= now_ms).collect();
-        self.has_later_receipt.extend(due.iter().map(|commit| (commit.account_key, false)));
-        due
+        self.scheduled.extract_if(.., |commit| commit.time_ms <= now_ms).collect()
     }
 
     pub fn handle_receipt(&mut self, world: &mut World, arrival: Arrival) {
-        let (key, has_log) = (arrival.account_key, world.final_state.rules().has_catalog_log);
-        let needs_commit = if arrival.is_commit {
+        let key = arrival.account_key;
+        let account = world.final_state.get_account(&AccountId::from_first_key(&key));
+        let is_log_long = account.is_some_and(|account| account.catalog_log.locations.len() >= COMMIT_LOCATION_COUNT);
+        if arrival.is_commit {
             submit_commit(world, key);
-            self.has_later_receipt.remove(&key) == Some(true) && !has_log
-        } else if let Some(has_later_receipt) = self.has_later_receipt.get_mut(&key) {
-            *has_later_receipt = true;
-            false
-        } else {
-            let account = world.final_state.get_account(&AccountId::from_first_key(&key));
-            !has_log || account.is_some_and(|account| account.catalog_log.locations.len() >= COMMIT_LOCATION_COUNT)
-        };
-        if needs_commit && world.config.has_catalog_traffic {
+            self.account_keys.remove(&key);
+        } else if is_log_long && world.config.has_catalog_traffic && self.account_keys.insert(key) {
             let time_unit_ms = world.config.parameters.time_unit_ms;
             let time_ms = world.now_ms() + world.random.random_range(time_unit_ms / 2..time_unit_ms);
-            self.has_later_receipt.insert(key, false);
             self.scheduled.push(Arrival { time_ms, size: COMMIT_BYTES, is_commit: true, ..arrival });
         }
     }
@@ -72,11 +63,8 @@ fn submit_commit(world: &mut World, key: PublicKey) -> Option<()> {
     let account_id = AccountId::from_first_key(&key);
     let state = &node.get_synced_view()?.finalized.state;
     let account = state.get_account(&account_id)?;
-    let action = if state.rules().has_catalog_log {
-        AccountAction::CommitCatalog { manifest, absorbed_end: account.catalog_log.end_position(), new_key: None }
-    } else {
-        AccountAction::SetManifest { manifest }
-    };
+    let action =
+        AccountAction::CommitCatalog { manifest, absorbed_end: account.catalog_log.end_position(), new_key: None };
     let body = AccountRecord { account_id, nonce: account.nonce, action };
     let batch = trust_batch(Batch::Account(Signed { body, signer: make_signer(key) }));
     world.call_engine(node.index, |engine, now_ms| drop(engine.submit_batch(now_ms, batch)))

@@ -97,9 +97,6 @@ impl FinalDeals {
                             );
                         }
                     }
-                    Outcome::DealsVoided { prefix, .. } if deal.end_chunk > prefix.chunk_count => {
-                        deal.status = DealStatus::Ended
-                    }
                     Outcome::DealsReleased { prefix, .. } if deal.end_chunk > prefix.chunk_count => {
                         self.first_recorded_ms.entry(*sequence).or_insert(deal.recorded_at_ms);
                         self.deals.remove(sequence);
