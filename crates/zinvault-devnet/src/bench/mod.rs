@@ -3,6 +3,7 @@
 mod chain;
 mod failure;
 mod host_usage;
+mod migration;
 mod node_report;
 mod phases;
 mod read;
@@ -78,12 +79,8 @@ pub struct Arguments {
     /// Block intervals after which an upload without a receipt counts as a violation.
     #[arg(long, default_value_t = 120)]
     timeout_intervals: u32,
-    /// Large files that the last account sends, spread over the run and reported apart.
-    #[arg(long, default_value_t = 0)]
-    batch_files: u32,
-    /// The size of each of those files, in bytes.
-    #[arg(long, default_value_t = 72_000_000)]
-    batch_file_size: usize,
+    #[command(flatten)]
+    migration: migration::MigrationArguments,
     #[command(flatten)]
     fault: failure::FaultArguments,
     /// Connections for each of uploads, receipts and reads. A request that waits for one is timed from its schedule.
@@ -125,11 +122,12 @@ struct Run {
     /// `start_time` on the clock of block timestamps.
     start_timestamp_ms: u64,
     http: reqwest::Client,
-    send_permits: Semaphore,
+    /// Indexed by [`UploadClass`], so that no filing waits in the generator for the migration.
+    send_permits: [Semaphore; 2],
     read_http: reqwest::Client,
     read_permits: Semaphore,
-    /// One for each gateway.
-    fetchers: Vec<ReceiptFetcher>,
+    /// Indexed by class, and then by gateway.
+    fetchers: [Vec<ReceiptFetcher>; 2],
     verifier: ReceiptVerifier,
     /// Has a quarter of the cores, since a block's receipts arrive together and would otherwise occupy them all.
     verification_pool: rayon::ThreadPool,
@@ -151,10 +149,14 @@ impl Run {
             "the cluster needs a gateway and a client"
         );
         let connection_count = usize::from(arguments.connections);
-        let fetchers = cluster.gateways.iter().map(|gateway| {
-            let connection_count = connection_count.div_ceil(cluster.count_local_gateways().max(1));
-            ReceiptFetcher::new(&gateway.url, cluster.block_interval(), cluster.confirmation_depth, connection_count)
-        });
+        let create_fetchers = |gateway_count: usize| {
+            let (interval, depth) = (cluster.block_interval(), cluster.confirmation_depth);
+            let connection_count = connection_count.div_ceil(gateway_count.max(1));
+            Result::from_iter(
+                cluster.gateways.iter().map(|it| ReceiptFetcher::new(&it.url, interval, depth, connection_count)),
+            )
+        };
+        let fetchers = [create_fetchers(cluster.count_local_gateways())?, create_fetchers(1)?];
         let record_file = arguments.record.as_ref().map(|path| {
             let file = File::options().create(true).append(true).open(path);
             file.with_context(|| format!("cannot open record file {}", path.display()))
@@ -172,10 +174,10 @@ impl Run {
                 None => arguments.phases.clone().unwrap_or_default(),
             },
             http: build_http_client()?,
-            send_permits: Semaphore::new(connection_count),
+            send_permits: [connection_count; 2].map(Semaphore::new),
             read_http: build_http_client()?,
             read_permits: Semaphore::new(connection_count),
-            fetchers: fetchers.collect::<Result<_>>()?,
+            fetchers,
             verifier: zinvault_client::Network::read_genesis_file(&cluster.genesis)?.create_verifier(),
             verification_pool: rayon::ThreadPoolBuilder::new().num_threads(verification_thread_count).build()?,
             verification_permits: Semaphore::new(VERIFICATION_QUEUE_LENGTH),
@@ -193,7 +195,7 @@ impl Run {
     }
 
     async fn follow_network(self: Arc<Self>) {
-        let sweeps = join_all(self.fetchers.iter().map(ReceiptFetcher::schedule_sweeps));
+        let sweeps = join_all(self.fetchers.iter().flatten().map(ReceiptFetcher::schedule_sweeps));
         let scrapes = OptionFuture::from(self.is_on_first_host().then(|| scrape::scrape_nodes(&self)));
         tokio::join!(sweeps, scrapes, log_progress(&self));
     }
@@ -307,7 +309,7 @@ async fn measure_cluster(run: &Arc<Run>, read_runtime: &Runtime) -> Result<Outco
 }
 
 async fn run_uploads(run: &Arc<Run>) -> Result<()> {
-    tokio::try_join!(send_filings(run), send_batch(run))?;
+    tokio::try_join!(send_filings(run), migration::send_migration(run))?;
     tokio::time::sleep_until(run.start_time + run.schedule.get_duration()).await;
     run.uploads.close();
     run.uploads.wait().await;
@@ -316,22 +318,9 @@ async fn run_uploads(run: &Arc<Run>) -> Result<()> {
 
 async fn send_filings(run: &Arc<Run>) -> Result<()> {
     let arrivals = run.schedule.plan_arrivals(1.0)?;
-    let client_count = (run.cluster.clients.len() - usize::from(run.arguments.batch_files > 0)).max(1);
+    let client_count = run.arguments.migration.count_filing_clients(run.cluster.clients.len());
     let uploads = workload::plan_uploads(arrivals, run.arguments.mean_size, client_count, run.cluster.gateways.len())?;
     start_uploads(run, uploads, UploadClass::Filing).await;
-    Ok(())
-}
-
-async fn send_batch(run: &Arc<Run>) -> Result<()> {
-    let file_count = run.arguments.batch_files;
-    let uploads = (0..file_count).map(|index| PlannedUpload {
-        offset: run.schedule.get_duration() * index / file_count,
-        client_index: run.cluster.clients.len() - 1,
-        gateway_index: 0,
-        size: run.arguments.batch_file_size,
-        content_seed: rand::random(),
-    });
-    start_uploads(run, uploads, UploadClass::Batch).await;
     Ok(())
 }
 

@@ -12,7 +12,7 @@ use zinvault_ledger::Hash;
 
 use super::read::try_read_file;
 use super::statistics::Violations;
-use super::upload::{AcceptedUpload, fetch_verified_receipt};
+use super::upload::{AcceptedUpload, UploadClass, fetch_verified_receipt};
 use super::{Run, chain};
 
 /// Below the downloads of 1 MiB that one gateway admits.
@@ -84,7 +84,7 @@ fn read_entries(run: &Run, path: &Path) -> Result<Vec<Entry>> {
 
 async fn check_entry(run: &Arc<Run>, entry: Entry) -> Result<()> {
     let (file_id, deadline) = (entry.upload.file_id, run.start_time + run.timeout());
-    let (receipt, ..) = fetch_verified_receipt(run, entry.upload, deadline).await?;
+    let (receipt, ..) = fetch_verified_receipt(run, entry.upload, UploadClass::Filing, deadline).await?;
     let found = receipt.shared_proof().seal_block().hash;
     let expected = entry.block_hash.unwrap_or(found);
     ensure!(found == expected, "the receipt of file {file_id} names block {found}, but named {expected} before");

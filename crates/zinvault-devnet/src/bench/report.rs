@@ -156,7 +156,8 @@ pub fn build_report(run: &Run, chain: ChainSummary, local_usage: LocalUsage, tim
         receipts_per_minute: compute_receipts_per_minute(files, &load_periods),
         overall: PeriodReport::new(run, files, &chain, &(Duration::ZERO..Duration::MAX)),
         last_uploads_p99_s: collect_latencies(files, &last_intervals).get_quantile_s(0.99),
-        batch_receipt_max_s: statistics.batch_latency.get_quantile_s(1.0),
+        batch_receipt_max_s: Latencies::from_iter(statistics.migrated_files.iter().map(SavedFile::get_latency))
+            .get_quantile_s(1.0),
         refused: statistics.refusal_count,
         refused_by_reset: statistics.refusal_count.saturating_sub(statistics.refusal_latency.get_count()),
         refusal_p50_s: statistics.refusal_latency.get_quantile_s(0.5),
@@ -185,6 +186,7 @@ mod tests {
     fn saved_rate_ignores_quiet_phases_receipt_times_and_late_acceptance() {
         let files = [(1, 80), (29, 300), (95, 170), (125, 200)].map(|(accept_s, receipt_s)| SavedFile {
             file_id: blake3::hash(b"").into(),
+            client_index: 0,
             size: 0,
             send_offset: Duration::ZERO,
             accept_offset: Duration::from_secs(accept_s),

@@ -22,14 +22,22 @@ use crate::probe::get_json;
 /// The gateway's stages, and the time outside the gateway.
 pub const STAGE_COUNT: usize = Stage::NAMES.len() + 1;
 
-/// A filing with a verified receipt.
-#[derive(Debug, Clone, Serialize, Deserialize)]
+/// An upload with a verified receipt.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct UploadSample {
     /// The scheduled send, from the start of the run.
     pub send_ms: u64,
     pub wait_ms: u64,
+    pub client_index: usize,
     pub size: usize,
     pub stage_ms: Option<[u64; STAGE_COUNT]>,
+}
+
+impl UploadSample {
+    /// Returns the arrival of the receipt, from the start of the run.
+    pub fn get_receipt_ms(&self) -> u64 {
+        self.send_ms + self.wait_ms
+    }
 }
 
 impl From<&SavedFile> for UploadSample {
@@ -38,6 +46,7 @@ impl From<&SavedFile> for UploadSample {
         Self {
             send_ms: to_ms(file.send_offset),
             wait_ms: to_ms(file.get_latency()),
+            client_index: file.client_index,
             size: file.size,
             stage_ms: file.list_stage_durations().map(|durations| durations.map(to_ms)),
         }
@@ -62,8 +71,11 @@ pub struct HostSamples {
     pub client_delay_ms: DelayRange,
     pub upload_count: u64,
     pub refusal_count: u64,
+    pub migration_refusal_count: u64,
     pub violations: Violations,
+    /// The filings.
     pub uploads: Vec<UploadSample>,
+    pub migrated_files: Vec<UploadSample>,
     pub blocks: Vec<BlockSample>,
     pub usage: HostUsage,
     pub failure: FaultSamples,
@@ -97,6 +109,8 @@ impl HostSamples {
             refusal_count: statistics.refusal_count,
             violations: statistics.violations.clone(),
             uploads: statistics.saved_files.iter().map(UploadSample::from).collect(),
+            migration_refusal_count: statistics.migration_refusal_count,
+            migrated_files: statistics.migrated_files.iter().map(UploadSample::from).collect(),
             blocks: blocks
                 .into_iter()
                 .map(|((height, hash), arrivals)| BlockSample { height, hash, arrivals })

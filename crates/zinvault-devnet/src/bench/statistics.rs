@@ -56,6 +56,7 @@ impl Latencies {
 #[derive(Debug, Clone, Copy)]
 pub struct SavedFile {
     pub file_id: FileId,
+    pub client_index: usize,
     pub size: usize,
     /// The scheduled send.
     pub send_offset: Duration,
@@ -127,25 +128,32 @@ pub struct Statistics {
     pub upload_count: u64,
     pub receipt_count: u64,
     pub refusal_count: u64,
+    /// Those of `refusal_count` that concern the migration.
+    pub migration_refusal_count: u64,
     pub abandoned_count: u64,
     pub read_error_count: u64,
     pub violations: Violations,
     pub read_latency: Latencies,
     pub refusal_latency: Latencies,
-    pub batch_latency: Latencies,
     /// From the scheduled send of an upload until the generator has a connection for it.
     pub send_delay: Latencies,
     /// The filings, in the order in which their receipts were verified.
     pub saved_files: Vec<SavedFile>,
+    pub migrated_files: Vec<SavedFile>,
     pub receipt_blocks: BTreeMap<Height, ReceiptBlock>,
 }
 
 impl Statistics {
     pub fn record_saved_file(&mut self, file: SavedFile, class: UploadClass) {
         match class {
-            UploadClass::Batch => self.batch_latency.record(file.get_latency()),
+            UploadClass::Migration => self.migrated_files.push(file),
             UploadClass::Filing => self.saved_files.push(file),
         }
+    }
+
+    pub fn record_refusal(&mut self, class: UploadClass) {
+        self.refusal_count += 1;
+        self.migration_refusal_count += u64::from(class == UploadClass::Migration);
     }
 
     /// Fails if an earlier receipt names another block at the same height.

@@ -17,15 +17,16 @@ use zinvault_ledger::Hash;
 use zinvault_ledger::ids::FileId;
 
 use super::Run;
+use super::migration::build_name;
 use super::receipts::ReceiptResponse;
 use super::statistics::SavedFile;
 use super::workload::PlannedUpload;
 
-/// Selects the latency histogram of an upload.
+/// Selects the connections and the figures of an upload.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum UploadClass {
     Filing,
-    Batch,
+    Migration,
 }
 
 /// An upload for which a gateway has promised a receipt.
@@ -53,17 +54,18 @@ pub async fn run_upload(run: Arc<Run>, upload: PlannedUpload, class: UploadClass
 async fn upload_and_verify(run: &Arc<Run>, upload: PlannedUpload, class: UploadClass) -> Result<()> {
     let deadline = run.start_time + upload.offset + run.timeout();
     // Boxing frees the state of the request while the task waits for its receipt.
-    let result = timeout_at(deadline, Box::pin(send_with_retries(run, upload))).await;
+    let result = timeout_at(deadline, Box::pin(send_with_retries(run, upload, class))).await;
     let Some(accepted) = result.context("an upload was not accepted before the timeout")?? else {
         run.statistics.lock().abandoned_count += 1;
         return Ok(());
     };
     let accept_offset = run.start_time.elapsed();
     run.append_record(accepted, None)?;
-    let (receipt, receipt_offset, stage_durations) = fetch_verified_receipt(run, accepted, deadline).await?;
+    let (receipt, receipt_offset, stage_durations) = fetch_verified_receipt(run, accepted, class, deadline).await?;
     run.append_record(accepted, Some(receipt.shared_proof().seal_block().hash))?;
     let file = SavedFile {
         file_id: accepted.file_id,
+        client_index: upload.client_index,
         size: upload.size,
         send_offset: upload.offset,
         accept_offset,
@@ -76,18 +78,18 @@ async fn upload_and_verify(run: &Arc<Run>, upload: PlannedUpload, class: UploadC
     statistics.record_receipt(&receipt)
 }
 
-async fn send_with_retries(run: &Run, upload: PlannedUpload) -> Result<Option<AcceptedUpload>> {
+async fn send_with_retries(run: &Run, upload: PlannedUpload, class: UploadClass) -> Result<Option<AcceptedUpload>> {
     for retry_count in 0..=run.arguments.max_retries {
-        let permit = run.send_permits.acquire().await?;
-        if retry_count == 0 {
+        let permit = run.send_permits[class as usize].acquire().await?;
+        if retry_count == 0 && class == UploadClass::Filing {
             run.statistics.lock().send_delay.record((run.start_time + upload.offset).elapsed());
         }
-        let retry_after = match send_file(run, upload).await? {
+        let retry_after = match send_file(run, upload, class).await? {
             SendOutcome::Accepted(accepted) => return Ok(Some(accepted)),
             SendOutcome::Refused { retry_after } => retry_after,
         };
         drop(permit);
-        run.statistics.lock().refusal_count += 1;
+        run.statistics.lock().record_refusal(class);
         if retry_count < run.arguments.max_retries {
             sleep(retry_after.mul_f64(1.0 + rand::random::<f64>())).await;
         }
@@ -104,10 +106,13 @@ async fn process_content<T: Send + 'static>(size: usize, compute: impl FnOnce() 
     tokio::task::spawn_blocking(compute).await.expect("generating and hashing content does not panic")
 }
 
-async fn send_file(run: &Run, upload: PlannedUpload) -> Result<SendOutcome> {
+async fn send_file(run: &Run, upload: PlannedUpload, class: UploadClass) -> Result<SendOutcome> {
     let PlannedUpload { gateway_index, client_index, size, .. } = upload;
     let content = Bytes::from(process_content(size, move || upload.generate_content()).await);
-    let url = format!("{}/v1/files?wait=false", run.cluster.gateways[gateway_index].url);
+    let mut url = format!("{}/v1/files?wait=false", run.cluster.gateways[gateway_index].url);
+    if class == UploadClass::Migration {
+        url += &format!("&name={}", build_name(run.start_timestamp_ms, &upload));
+    }
     let request = run.http.post(url).bearer_auth(&run.cluster.clients[client_index].token).body(content.clone());
     let send_time = Instant::now();
     let response = match request.send().await {
@@ -143,12 +148,16 @@ async fn send_file(run: &Run, upload: PlannedUpload) -> Result<SendOutcome> {
 pub async fn fetch_verified_receipt(
     run: &Arc<Run>,
     upload: AcceptedUpload,
+    class: UploadClass,
     deadline: Instant,
 ) -> Result<(Receipt, Duration, Option<StageDurations>)> {
     let fetch_receipt = async {
         let token = &run.cluster.clients[upload.client_index].token;
-        let result =
-            timeout_at(deadline, run.fetchers[upload.gateway_index].wait_for_receipt(upload.file_id, token)).await;
+        let result = timeout_at(
+            deadline,
+            run.fetchers[class as usize][upload.gateway_index].wait_for_receipt(upload.file_id, token),
+        )
+        .await;
         let (ReceiptResponse { json, stage_durations }, connection_permit) =
             result.context("no receipt before the timeout")??;
         let receipt_offset = run.start_time.elapsed();

@@ -9,6 +9,7 @@ use serde::Serialize;
 
 use super::failure::FailureReport;
 use super::host_usage::{CPU_STATES, ProcessUsage, ThreadLoad};
+use super::migration::MigrationReport;
 use super::node_report::round_figure;
 use super::samples::{HostSamples, UploadSample};
 use super::stages::list_stage_names;
@@ -30,11 +31,17 @@ pub struct TimeTable {
     pub receipts: usize,
     /// The unavoidable one-way delays at their mean, without detours or processing.
     limit_s: f64,
+    /// The filings whose receipts arrived in the period.
+    saved_mb_s: f64,
+    /// The wait of the accounts that sent at most half of the mean number of filings.
+    light_accounts: StageRow,
     /// The first is the whole wait.
     stages: Vec<StageRow>,
     mean_size: f64,
     /// That of the slowest 1% of the uploads.
     slowest_mean_size: f64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    migration: Option<MigrationReport>,
     blocks: Option<BlockSpread>,
     /// The shares of the CPU time of the hosts that run nodes.
     cpu_shares: Vec<(&'static str, f64)>,
@@ -49,8 +56,9 @@ pub struct TimeTable {
     pub violations: Violations,
 }
 
+/// The distribution of one stage's duration.
 #[derive(Debug, PartialEq, Serialize)]
-struct StageRow {
+pub struct StageRow {
     stage: &'static str,
     p50_s: f64,
     p90_s: f64,
@@ -126,20 +134,44 @@ fn sum_threads(process: &ProcessUsage) -> ThreadLoad {
     total
 }
 
+/// Lists the `uploads` that were scheduled in `period_ms`, in the order of their waits.
+pub fn list_uploads<'a>(
+    uploads: impl Iterator<Item = &'a UploadSample>,
+    period_ms: &Range<u64>,
+) -> Vec<&'a UploadSample> {
+    let mut uploads = Vec::from_iter(uploads.filter(|upload| period_ms.contains(&upload.send_ms)));
+    uploads.sort_unstable_by_key(|upload| upload.wait_ms);
+    uploads
+}
+
+/// Lists the whole wait and then each stage of `uploads`, which are in the order of their waits.
+pub fn list_stage_rows(uploads: &[&UploadSample]) -> Vec<StageRow> {
+    let stage_rows = list_stage_names()
+        .enumerate()
+        .map(|(index, stage)| StageRow::new(stage, uploads, |upload| upload.stage_ms.map(|stage_ms| stage_ms[index])));
+    [StageRow::new("receipt", uploads, |upload| Some(upload.wait_ms))].into_iter().chain(stage_rows).collect()
+}
+
+/// Computes the files a minute and the MB a second of the `uploads` whose receipts arrived in `period_ms`.
+pub fn compute_saved_rates<'a>(uploads: impl Iterator<Item = &'a UploadSample>, period_ms: &Range<u64>) -> (f64, f64) {
+    let sizes = Vec::from_iter(uploads.filter(|it| period_ms.contains(&it.get_receipt_ms())).map(|it| it.size as f64));
+    let duration_s = to_seconds((period_ms.end - period_ms.start).max(1));
+    ((sizes.len() as f64 * 60.0 / duration_s).round(), round_figure(sizes.iter().sum::<f64>() / 1e6 / duration_s))
+}
+
 impl TimeTable {
     /// Covers the uploads that were scheduled, and the blocks that were made, in `period_ms`.
     ///
     /// The hosts' figures always cover the whole load. Two final blocks at one height are a violation.
     pub fn new(hosts: &[HostSamples], period_ms: &Range<u64>) -> Self {
-        let uploads = hosts.iter().flat_map(|host| &host.uploads);
-        let mut uploads: Vec<_> = uploads.filter(|upload| period_ms.contains(&upload.send_ms)).collect();
-        uploads.sort_unstable_by_key(|upload| upload.wait_ms);
+        let all_uploads = || hosts.iter().flat_map(|host| &host.uploads);
+        let uploads = list_uploads(all_uploads(), period_ms);
+        let mut upload_counts = BTreeMap::<usize, usize>::new();
+        all_uploads().for_each(|upload| *upload_counts.entry(upload.client_index).or_default() += 1);
+        let max_light_count = all_uploads().count().div_ceil(2 * upload_counts.len().max(1));
+        let light_uploads = uploads.iter().copied().filter(|it| upload_counts[&it.client_index] <= max_light_count);
         let compute_mean_size =
             |uploads: &[&UploadSample]| compute_mean(uploads.iter().map(|it| it.size as f64)).round();
-        let stage_rows = list_stage_names().enumerate().map(|(index, stage)| {
-            StageRow::new(stage, &uploads, |upload| upload.stage_ms.map(|stage_ms| stage_ms[index]))
-        });
-        let total_row = StageRow::new("receipt", &uploads, |upload| Some(upload.wait_ms));
         let usages = || hosts.iter().map(|host| &host.usage);
         let sum_ticks = |index: usize| -> u64 {
             usages().filter(|usage| !usage.nodes.is_empty()).map(|usage| usage.cpu_ticks[index]).sum()
@@ -158,7 +190,12 @@ impl TimeTable {
             refused: hosts.iter().map(|host| host.refusal_count).sum(),
             receipts: uploads.len(),
             limit_s: limit_ms / 1e3,
-            stages: [total_row].into_iter().chain(stage_rows).collect(),
+            saved_mb_s: compute_saved_rates(all_uploads(), period_ms).1,
+            light_accounts: StageRow::new("receipt, light accounts", &Vec::from_iter(light_uploads), |it| {
+                Some(it.wait_ms)
+            }),
+            stages: list_stage_rows(&uploads),
+            migration: MigrationReport::new(hosts, period_ms),
             mean_size: compute_mean_size(&uploads),
             slowest_mean_size: compute_mean_size(get_last_percent(&uploads)),
             blocks: BlockSpread::new(hosts, period_ms, &mut violations),
@@ -265,7 +302,13 @@ mod tests {
             let uploads = waits_ms.map(|wait_ms| {
                 let mut stage_ms = [0; STAGE_COUNT];
                 (stage_ms[0], stage_ms[2]) = (1, wait_ms - 1);
-                UploadSample { send_ms: wait_ms, wait_ms, size: wait_ms as usize, stage_ms: Some(stage_ms) }
+                UploadSample {
+                    send_ms: wait_ms,
+                    wait_ms,
+                    client_index: 0,
+                    size: wait_ms as usize,
+                    stage_ms: Some(stage_ms),
+                }
             });
             HostSamples { uploads: uploads.collect(), link_delay_ms: "200".parse().unwrap(), ..HostSamples::default() }
         };

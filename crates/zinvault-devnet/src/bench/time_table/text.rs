@@ -2,7 +2,7 @@
 
 use std::fmt::{Display, Formatter, Result};
 
-use super::{BlockSpread, ProcessGroup, StageRow, TimeTable};
+use super::{BlockSpread, MigrationReport, ProcessGroup, StageRow, TimeTable};
 
 /// Threads with a smaller part of their group's CPU time get no row.
 const MIN_THREAD_SHARE: f64 = 0.01;
@@ -17,14 +17,11 @@ impl Display for TimeTable {
         )?;
         writeln!(
             formatter,
-            "The limit is {limit_s:.2} s. The mean file has {mean_size} bytes, and that of the slowest 1% {slowest_mean_size}.\n"
+            "The limit is {limit_s:.2} s. The mean file has {mean_size} bytes, and that of the slowest 1% {slowest_mean_size}. Filings were saved at {:.1} MB/s.\n",
+            self.saved_mb_s
         )?;
-        writeln!(formatter, "| stage, in seconds | p50 | p90 | p99 | slowest | mean | mean of the slowest 1% |")?;
-        writeln!(formatter, "|{}", " --- |".repeat(7))?;
-        for StageRow { stage, p50_s, p90_s, p99_s, max_s, mean_s, slowest_mean_s } in &self.stages {
-            let cells = [p50_s, p90_s, p99_s, max_s, mean_s, slowest_mean_s].map(|seconds| format!("{seconds:.2}"));
-            writeln!(formatter, "| {stage} | {} |", cells.join(" | "))?;
-        }
+        write_stages(formatter, "stage", self.stages.iter().chain([&self.light_accounts]))?;
+        self.migration.iter().try_for_each(|migration| write_migration(formatter, migration))?;
         self.blocks.iter().try_for_each(|blocks| write_blocks(formatter, blocks))?;
         let shares = self.cpu_shares.iter().map(|(state, share)| format!("{state} {:.0}%", share * 100.0));
         writeln!(formatter, "\nCPU time of the nodes' hosts: {}.", Vec::from_iter(shares).join(", "))?;
@@ -39,6 +36,26 @@ impl Display for TimeTable {
         write_processes(formatter, "gateways", &self.gateways)?;
         self.failure.fmt(formatter)
     }
+}
+
+fn write_stages<'a>(formatter: &mut Formatter<'_>, title: &str, rows: impl Iterator<Item = &'a StageRow>) -> Result {
+    writeln!(formatter, "| {title}, in seconds | p50 | p90 | p99 | slowest | mean | mean of the slowest 1% |")?;
+    writeln!(formatter, "|{}", " --- |".repeat(7))?;
+    for StageRow { stage, p50_s, p90_s, p99_s, max_s, mean_s, slowest_mean_s } in rows {
+        let cells = [p50_s, p90_s, p99_s, max_s, mean_s, slowest_mean_s].map(|seconds| format!("{seconds:.2}"));
+        writeln!(formatter, "| {stage} | {} |", cells.join(" | "))?;
+    }
+    Ok(())
+}
+
+fn write_migration(formatter: &mut Formatter<'_>, migration: &MigrationReport) -> Result {
+    let MigrationReport { receipts, refused, saved_per_minute, saved_mb_s, overall_mb_s, stages } = migration;
+    writeln!(
+        formatter,
+        "\nThe migration had {receipts} receipts for the period and {refused} refusals in the run. It saved \
+         {saved_per_minute} files a minute and {saved_mb_s:.1} MB/s in the period, and {overall_mb_s:.1} MB/s overall.\n"
+    )?;
+    write_stages(formatter, "stage of the migration", stages.iter())
 }
 
 fn write_blocks(formatter: &mut Formatter<'_>, blocks: &BlockSpread) -> Result {
