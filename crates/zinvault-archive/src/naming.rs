@@ -69,10 +69,6 @@ pub(super) async fn select_roots(
                 Overlap::None => candidate = candidate.or(Some(root)),
                 overlap => {
                     let is_established = overlap == Overlap::OwnEntries;
-                    if !is_established && !scan.network.has_catalog_log() {
-                        let build_error = |cause| ArchiveError::UnverifiedName { path: path.clone(), cause };
-                        view.check_complete().map_err(build_error)?;
-                    }
                     let root = candidate.filter(|_| !is_established).unwrap_or(root);
                     if root.name != base_root.name {
                         let name = root.name.as_path();

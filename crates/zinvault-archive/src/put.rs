@@ -146,9 +146,7 @@ impl Archive {
             (scan, _) = result.map_err(|error| ArchiveError::Unpublished(error.into()))?;
             *run.paths.lock() = PutPaths::new(&catalog);
         }
-        if self.client.network().has_catalog_log()
-            && let Err(error) = apply_timeout(options.timeout, catalog.compact_if_due()).await
-        {
+        if let Err(error) = apply_timeout(options.timeout, catalog.compact_if_due()).await {
             tracing::warn!(%error, "the files are listed, but a later run must compact the catalog's log");
         }
         let (counts, replaced_count) = (progress.get_counts(), run.replaced_count.load(Ordering::Relaxed));
@@ -158,7 +156,7 @@ impl Archive {
     /// Call it after [`Archive::prepare_scan`], which reads the network's version.
     pub(super) async fn uses_log(&self, scan: &Scan) -> Result<bool, ArchiveError> {
         let view = self.catalog()?.get_local_view();
-        let mut uses_log = self.client.network().has_catalog_log() && scan.roots.len() <= MAX_LOGGED_FILES;
+        let mut uses_log = scan.roots.len() <= MAX_LOGGED_FILES;
         for root in &scan.roots {
             // Deletions may not fit into an entry, and must wait until the file that causes them is stored.
             uses_log = uses_log && !root.path.is_dir() && !has_other_shape(&view, root.name.as_bytes()).await;

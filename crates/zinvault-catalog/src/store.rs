@@ -90,10 +90,6 @@ pub(crate) struct NetworkStore {
 }
 
 impl NetworkStore {
-    fn is_log_known(&self) -> bool {
-        self.network.has_catalog_log() || self.newest_account.lock().as_ref().is_some_and(|state| state.has_log)
-    }
-
     fn get_client(&self) -> Result<Arc<Client>, ClientError> {
         self.client.upgrade().ok_or_else(|| ClientError::Catalog("the catalog's client has been dropped".into()))
     }
@@ -129,14 +125,11 @@ impl CatalogStore for NetworkStore {
     }
 
     fn estimate_log_time(&self) -> Option<u64> {
-        Some(self.get_client().ok().filter(|_| self.is_log_known())?.estimate_network_time())
+        Some(self.get_client().ok()?.estimate_network_time())
     }
 
     async fn has_log(&self) -> bool {
-        if let (false, Ok(client)) = (self.is_log_known(), self.get_client()) {
-            drop(client.refresh_prices().await);
-        }
-        self.is_log_known()
+        true
     }
 
     async fn read_log(&self, account: &AccountKey, locations: &[LogLocation]) -> Vec<LocationResult> {

@@ -17,8 +17,6 @@ use super::store::NetworkStore;
 use super::{Catalog, Change, ListedFile, Naming, PendingWrite, StampedWrite, View, Write};
 
 const MAX_EARLIER_WRITE_POLLS: usize = 60;
-/// About the size of a commit for one file.
-const SMALL_COMMIT_BYTES: u64 = 5_000;
 
 /// The encoded length of a [`DealEntry`].
 const DEAL_ENTRY_BYTES: u64 = 148;
@@ -221,10 +219,7 @@ impl CatalogClient for Client {
 
     fn quote_write(&self, catalog: &Catalog, write: &Write, is_new_file: bool) -> Result<Credits, ClientError> {
         let size = catalog.measure_entry(write.clone())? + if is_new_file { 0 } else { DEAL_ENTRY_BYTES };
-        Ok(match self.network().has_catalog_log() {
-            true => self.network().compute_entry_price(size, is_new_file),
-            false => self.network().compute_price(SMALL_COMMIT_BYTES),
-        })
+        Ok(self.network().compute_entry_price(size, is_new_file))
     }
 
     async fn quote_unnamed_upload(&self, request: &UploadRequest) -> Result<Credits, ClientError> {

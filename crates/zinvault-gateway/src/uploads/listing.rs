@@ -194,13 +194,10 @@ impl Listing {
 
     /// Returns once the network has the write, or once it has failed and its client can learn that. The error is
     /// the result for a client that polls `name`.
-    ///
-    /// A client whose upload has just been paid for is not told, since an error promises that nothing was charged.
     pub(super) async fn finish_write(
         mut self,
         client: &Client,
         receipt: &Receipt,
-        is_sender: bool,
         name: Option<&PendingName>,
     ) -> Result<(), WireError> {
         Box::pin(client.limit_resumed_write(&mut self.write)).await;
@@ -226,17 +223,14 @@ impl Listing {
                 }
             };
             tracing::warn!(%error, file_id = %receipt.entry().file_id, "cannot list a saved file yet");
-            let is_paid = is_sender && !client.network().has_catalog_log();
-            if !(is_paid && is_durable) {
-                let (is_refused, error) = (matches!(error, ClientError::Refused(_)), WireError::from(error));
-                name.filter(|_| error.code == ErrorCode::InsufficientBalance).inspect(|name| name.mark_unpaid());
-                let is_told =
-                    std::mem::replace(&mut self.result_sender, oneshot::channel().0).send(Err(error.clone())).is_ok();
-                if !is_paid && (is_told || is_refused && name.is_some_and(PendingName::is_polled)) {
-                    return if is_durable { Err(error) } else { Ok(()) };
-                } else if !is_durable {
-                    self.remove_name();
-                }
+            let (is_refused, error) = (matches!(error, ClientError::Refused(_)), WireError::from(error));
+            name.filter(|_| error.code == ErrorCode::InsufficientBalance).inspect(|name| name.mark_unpaid());
+            let is_told =
+                std::mem::replace(&mut self.result_sender, oneshot::channel().0).send(Err(error.clone())).is_ok();
+            if is_told || is_refused && name.is_some_and(PendingName::is_polled) {
+                return if is_durable { Err(error) } else { Ok(()) };
+            } else if !is_durable {
+                self.remove_name();
             }
             tokio::time::sleep(RETRY_TIME_UNITS * client.network().time_unit()).await;
         }

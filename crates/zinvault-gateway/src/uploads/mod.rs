@@ -349,14 +349,14 @@ impl Uploads {
                 .map_err(WireError::from);
             match &result {
                 Ok(receipt) => {
-                    Box::pin(self.finish_listing(task.listing, &task.upload, receipt, true, task.name.as_ref())).await
+                    Box::pin(self.finish_listing(task.listing, &task.upload, receipt, task.name.as_ref())).await
                 }
                 Err(error) => Box::pin(self.record_failure(task.upload.file_id, task.upload.account_id, error)).await,
             }
             drop(task.pending_slot);
             self.registry.lock().finish_upload(task.upload.clone(), result);
         } else if let Ok(receipt) = task.upload.result.wait().await {
-            Box::pin(self.finish_listing(task.listing, &task.upload, receipt, false, task.name.as_ref())).await;
+            Box::pin(self.finish_listing(task.listing, &task.upload, receipt, task.name.as_ref())).await;
         }
         self.spool.release_record(task.record);
         drop(task.spool_bytes);
@@ -368,10 +368,9 @@ impl Uploads {
         listing: Listing,
         upload: &Arc<Upload>,
         receipt: &Receipt,
-        is_sender: bool,
         name: Option<&PendingName>,
     ) {
-        let result = listing.finish_write(&self.client, receipt, is_sender, name).await;
+        let result = listing.finish_write(&self.client, receipt, name).await;
         let Some(name) = name else { return };
         if let Err(error) = result {
             self.record_failure(name.id, receipt.entry().account_id, &error).await;
