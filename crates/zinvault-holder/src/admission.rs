@@ -17,17 +17,22 @@ use crate::backlog::list_unsealed_appends;
 const ACCOUNT_SHARE_FACTOR: u64 = 8;
 /// The bulk budget, in admission windows. One bulk file or volume counts for at most one window.
 const BULK_WINDOW_COUNT: u64 = 8;
-/// On slow links the window is this many blocks, since a deal counts against it for three or four.
-const MIN_WINDOW_BLOCKS: u64 = 6;
+/// On slow links the window is this many round trips, since a deal counts against it for three or four.
+const MIN_WINDOW_ROUND_TRIPS: u64 = 6;
 /// An acknowledged deal that is not recorded within these many ticks probably lacks another holder's acknowledgement.
 const RESERVATION_LIFETIME_TICKS: u64 = 3;
-/// A deal is *delayed* if the block that records it is at least this many after its acknowledgement.
-const DELAYED_BLOCK_COUNT: u64 = 8;
+/// A deal is *delayed* if the block that records it is at least this many round trips after its acknowledgement.
+const DELAYED_ROUND_TRIP_COUNT: u64 = 8;
+
+/// Finds the greatest height at which a deal was acknowledged that is delayed if the tip records it.
+pub(crate) fn find_max_delayed_height(state: &State) -> Option<Height> {
+    state.height().checked_sub(state.pace().count_blocks(DELAYED_ROUND_TRIP_COUNT))
+}
 
 /// Computes what an operator seals in one admission window at its declared rate.
 pub(crate) fn compute_window_bytes(state: &State, operator_id: &OperatorId) -> u64 {
     let window_ms = (state.parameters().time_unit_ms() / 5).saturating_mul(3);
-    let window_ms = window_ms.max(state.pace().block_interval_ms().saturating_mul(MIN_WINDOW_BLOCKS));
+    let window_ms = window_ms.max(state.pace().round_trip_ms.saturating_mul(MIN_WINDOW_ROUND_TRIPS));
     state.get_operator(operator_id).map_or(0, |it| (it.profile.sealing_rate / 1000).saturating_mul(window_ms))
 }
 
@@ -231,7 +236,7 @@ impl ReservationTable {
     pub fn release_settled_deals(
         &mut self,
         tick: Tick,
-        height: Height,
+        max_delayed_height: Option<Height>,
         is_settled: impl Fn(&Deal) -> bool,
     ) -> BTreeSet<VolumeId> {
         let mut are_all_delayed = BTreeMap::new();
@@ -241,8 +246,7 @@ impl ReservationTable {
                 return reservation.transfer_count == 0 && reservation.acknowledged_at.is_some_and(is_stale);
             }
             if let Some((volume_id, (_, start_height))) = reservation.volume_id.zip(reservation.acknowledged_at) {
-                *are_all_delayed.entry(volume_id).or_insert(true) &=
-                    height.saturating_sub(start_height) >= DELAYED_BLOCK_COUNT;
+                *are_all_delayed.entry(volume_id).or_insert(true) &= Some(start_height) <= max_delayed_height;
             }
             true
         };
@@ -380,9 +384,9 @@ mod tests {
             table.mark_acknowledged(&deal_id, 10, 0);
             table.finish_transfer(&deal_id);
         }
-        table.release_settled_deals(11, 1, |deal| deal.sequence == 0);
+        table.release_settled_deals(11, None, |deal| deal.sequence == 0);
         assert_eq!(table.totals.size, FILE_SIZE);
-        table.release_settled_deals(10 + RESERVATION_LIFETIME_TICKS, 2, |_| false);
+        table.release_settled_deals(10 + RESERVATION_LIFETIME_TICKS, None, |_| false);
         assert_eq!((table.totals, table.account_totals.len()), (Totals::default(), 0));
     }
 

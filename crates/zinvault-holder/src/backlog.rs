@@ -37,12 +37,12 @@ pub(crate) fn list_unsealed_appends(
     })
 }
 
-/// Returns the block interval, with a floor, because faster blocks do not make sealers faster.
+/// Returns the round trip between operators, with a floor, because faster links do not make sealers faster.
 pub(crate) fn get_interval_ms(tip: &State) -> u64 {
-    tip.pace().block_interval_ms().max(tip.parameters().time_unit_ms() / MAX_INTERVALS_PER_TIME_UNIT)
+    tip.pace().round_trip_ms.max(tip.parameters().time_unit_ms() / MAX_INTERVALS_PER_TIME_UNIT)
 }
 
-/// Returns the age of `append` in block intervals. A slow block counts for at most two.
+/// Returns the age of `append` in such intervals. A slow block counts for at most two.
 pub(crate) fn count_waited_intervals(tip: &State, append: &Append) -> u64 {
     let interval_count = tip.ledger_time_ms().saturating_sub(append.ledger_time_ms).checked_div(get_interval_ms(tip));
     interval_count.unwrap_or(0).min(tip.height().saturating_sub(append.height).saturating_mul(2))

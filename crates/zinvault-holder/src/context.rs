@@ -55,7 +55,7 @@ impl Context {
 
     /// Returns the time after which a seal record or an attestation that the tip lacks is submitted again.
     pub fn get_resubmit_delay_ms(&self) -> u64 {
-        self.tip().pace().block_interval_ms().saturating_mul(RESUBMIT_INTERVAL_COUNT).min(self.time_unit_ms() / 2)
+        self.tip().pace().round_trip_ms.saturating_mul(RESUBMIT_INTERVAL_COUNT).min(self.time_unit_ms() / 2)
     }
 
     /// Returns the monotonic time `delay_ms` from now. It is always in the future, so that no timer spins.

@@ -17,6 +17,11 @@ use crate::state::State;
 pub struct Pace {
     /// The one-way delay of a typical link, at most `delay_bound_ms`.
     pub link_delay_ms: u64,
+    /// A request and its response between two typical operators, with their processing. Timeouts that wait for
+    /// operators are multiples of this, because blocks may take faster routes.
+    pub round_trip_ms: u64,
+    /// The mean time between blocks while there is work.
+    pub block_interval_ms: u64,
     /// The least time between the block and a child.
     pub min_delay_ms: u64,
     /// The mean time from the end of that delay to the first due ticket.
@@ -33,17 +38,20 @@ impl Pace {
         let base_ms = parameters.lottery_mean_ms;
         let scaled_ms = (link_delay_ms * 3 / 2).min(parameters.delay_bound_ms);
         let lottery_mean_ms = if parameters.protocol_version() == 1 { base_ms } else { base_ms.max(scaled_ms) };
+        let min_delay_ms = multiply_divide(parameters.min_delay_ms, lottery_mean_ms, base_ms);
         Self {
             link_delay_ms,
-            min_delay_ms: multiply_divide(parameters.min_delay_ms, lottery_mean_ms, base_ms),
+            round_trip_ms: min_delay_ms + lottery_mean_ms,
+            block_interval_ms: min_delay_ms + lottery_mean_ms,
+            min_delay_ms,
             lottery_mean_ms,
             witness_timeout_ms: multiply_divide(parameters.witness_timeout_ms, lottery_mean_ms, base_ms),
         }
     }
 
-    /// Returns the mean time between blocks while there is work and the first witnesses answer.
-    pub fn block_interval_ms(&self) -> u64 {
-        self.min_delay_ms + self.lottery_mean_ms
+    /// Estimates the number of blocks in `round_trip_count` round trips. It is at least `round_trip_count`.
+    pub fn count_blocks(&self, round_trip_count: u64) -> u64 {
+        multiply_divide(round_trip_count, self.round_trip_ms, self.block_interval_ms).max(round_trip_count)
     }
 }
 
@@ -66,6 +74,12 @@ impl State {
     /// Returns the pace of the tip's children. It is the slowest one until most voters have reported.
     pub fn pace(&self) -> Pace {
         Pace::new(self.parameters(), self.globals.link_delays.median_ms.map_or(u64::MAX, u64::from))
+    }
+
+    /// Computes the ledger time that a timeout of `round_trip_count` round trips must last. It is zero while each block
+    /// takes a round trip, since the timeout then counts blocks.
+    pub fn compute_min_wait_ms(&self, round_trip_count: u64) -> u64 {
+        if self.rules().has_fast_blocks { self.pace().round_trip_ms.saturating_mul(round_trip_count) } else { 0 }
     }
 
     /// Returns the least time between the tip and a child without batches.

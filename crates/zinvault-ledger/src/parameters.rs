@@ -155,7 +155,7 @@ define_parameters! {
     grace_ms: 80_000, 8_000, [0, MAX_DURATION_MS];
     /// Time without attested progress at `min_sealing_rate` after which a volume's unsaved deals are released
     release_ms: 15_000, 1_500, [1, MAX_DURATION_MS];
-    /// Blocks that must also pass before a release
+    /// Blocks, and round trips between operators, that must also pass before a release
     release_blocks: 12, 12, [2, 1_000_000];
     /// Most that the block of a deal may precede the median of its holders' clocks
     clock_tolerance_ms: 15_000, 1_500, [1, MAX_DURATION_MS];

@@ -144,6 +144,8 @@ define_rules! {
     pub(crate) delays_expiry_after_steps: bool = false => false => true;
 
     // Blocks and votes
+    /// Whether blocks follow each other as fast as they travel, so that a round trip between operators spans several.
+    pub has_fast_blocks: bool = false => false;
     /// Whether a founder has its starting weight whenever it is online, and keeps it in an exit while the quorum needs it.
     pub(crate) keeps_online_founders: bool = false => false => true;
     /// Whether the founding file gives only a fallback ticket to a voter without a recorded copy of it.

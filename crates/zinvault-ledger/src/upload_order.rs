@@ -181,6 +181,7 @@ impl State {
 
     fn has_expired(&self, timeout: Timeout, start_height: Height, start_ms: u64) -> bool {
         let duration_ms = self.parameters().time_unit_ms * timeout.unit_percent / 100;
+        let duration_ms = duration_ms.max(self.compute_min_wait_ms(timeout.block_count));
         self.height() >= start_height + timeout.block_count && self.ledger_time_ms() >= start_ms + duration_ms
     }
 

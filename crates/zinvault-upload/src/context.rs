@@ -54,8 +54,8 @@ impl Context {
 
     /// Takes a node's answer to an `UploadOrderRequest`.
     pub fn set_upload_order(&mut self, order: UploadOrder) {
-        let max_interval_ms = Pace::new(&self.parameters, u64::MAX).block_interval_ms();
-        self.window.block_interval_ms = order.block_interval_ms.min(max_interval_ms);
+        let max_round_trip_ms = Pace::new(&self.parameters, u64::MAX).round_trip_ms;
+        self.window.round_trip_ms = order.round_trip_ms.min(max_round_trip_ms);
         self.router.set_volumes(order.volumes);
     }
 

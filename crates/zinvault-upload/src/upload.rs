@@ -93,6 +93,7 @@ pub enum Step {
 /// A wait ends when both its blocks and its time have passed, so neither a stall nor fast blocks cause resends.
 #[derive(Debug, Clone, Copy)]
 struct Timeout {
+    /// This many blocks must pass, and as many round trips between operators.
     block_count: u64,
     half_unit_count: u64,
 }
@@ -360,8 +361,10 @@ impl Upload {
 
     fn start_wait(&mut self, context: &Context, timeout: Timeout, factor: u64) {
         let half_unit_count = timeout.half_unit_count.saturating_mul(factor);
-        self.wait_end_ms = context.add_delay((context.time_unit_ms() / 2).saturating_mul(half_unit_count));
-        self.wait_end_height = context.chain.tip_height.saturating_add(timeout.block_count.saturating_mul(factor));
+        let block_count = timeout.block_count.saturating_mul(factor);
+        let duration_ms = (context.time_unit_ms() / 2).saturating_mul(half_unit_count);
+        self.wait_end_ms = context.add_delay(duration_ms.max(context.window.round_trip_ms.saturating_mul(block_count)));
+        self.wait_end_height = context.chain.tip_height.saturating_add(block_count);
     }
 }
 

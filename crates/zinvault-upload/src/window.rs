@@ -28,8 +28,8 @@ const MAX_RESPONSE_TIMEOUT_MS: u64 = 30_000;
 /// For this long after an overload, the limit grows by at most this fraction in a round trip.
 const CAUTION_DURATION_MS: u64 = 20_000;
 const CAUTIOUS_INCREASE_DIVISOR: u64 = 8;
-/// On slow links, the four link delays of a transfer take up to this many block intervals.
-const TRANSFER_BLOCK_COUNT: u64 = 4;
+/// On slow links, the four link delays of a transfer take up to this many typical round trips.
+const TRANSFER_ROUND_TRIP_COUNT: u64 = 4;
 /// Bounds the latency that counts as the network's own, so that a request body stays within a node's timeout.
 const MAX_UNLOADED_LATENCY_MS: u64 = 6_000;
 /// The bulk lane's multiple of the limit. The link is idle while a bulk file's holders copy it.
@@ -139,7 +139,7 @@ pub struct Window {
     /// The last latency at the lowest limit, which a lower limit could not have reduced.
     unloaded_latency_ms: u64,
     /// Grows with the delays between the holders.
-    pub(crate) block_interval_ms: u64,
+    pub(crate) round_trip_ms: u64,
     /// The latest start of a transfer that has been acknowledged.
     acknowledged_start_ms: u64,
     next_hedge_ms: u64,
@@ -164,7 +164,7 @@ impl Default for Window {
             latency: LatencyEstimate::default(),
             min_latency_ms: u64::MAX,
             unloaded_latency_ms: 0,
-            block_interval_ms: 0,
+            round_trip_ms: 0,
             acknowledged_start_ms: 0,
             next_hedge_ms: 0,
             pacing_rate: None,
@@ -239,7 +239,7 @@ impl Window {
 
         let target_ms = (self.min_latency_ms.saturating_mul(2).clamp(MIN_TARGET_LATENCY_MS, MAX_TARGET_LATENCY_MS))
             .max(self.unloaded_latency_ms.saturating_mul(2))
-            .max(self.block_interval_ms.saturating_mul(TRANSFER_BLOCK_COUNT));
+            .max(self.round_trip_ms.saturating_mul(TRANSFER_ROUND_TRIP_COUNT));
         let duration_ms = now_ms.saturating_sub(mark.time_ms);
         let rate = compute_rate(self.delivered_bytes.saturating_sub(mark.delivered_bytes), duration_ms);
         // Slots also spend time in look-ups and waits, so the rate alone may be too low to raise a limit that binds.
@@ -291,7 +291,7 @@ impl Window {
         self.latency
             .get_hedge_delay_ms()
             .min(MAX_RESPONSE_TIMEOUT_MS)
-            .max(self.block_interval_ms.saturating_mul(TRANSFER_BLOCK_COUNT))
+            .max(self.round_trip_ms.saturating_mul(TRANSFER_ROUND_TRIP_COUNT))
     }
 
     /// Returns one transfer's equal share of the delivery rate, in bytes a second.

@@ -52,15 +52,15 @@ pub struct UploadOrderRequest;
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct UploadOrder {
     pub tip_height: Height,
-    pub block_interval_ms: u64,
+    pub round_trip_ms: u64,
     /// See [`State::list_upload_volumes`].
     pub volumes: Vec<UploadVolume>,
 }
 
 impl From<&State> for UploadOrder {
     fn from(state: &State) -> Self {
-        let block_interval_ms = state.pace().block_interval_ms();
-        Self { tip_height: state.height(), block_interval_ms, volumes: state.list_upload_volumes() }
+        let round_trip_ms = state.pace().round_trip_ms;
+        Self { tip_height: state.height(), round_trip_ms, volumes: state.list_upload_volumes() }
     }
 }
 

@@ -41,7 +41,7 @@ async fn get_order(network: Arc<MockNetwork>, _: UploadOrderRequest) -> Result<U
     check_route(&network.early_uploads.has_order)?;
     let entry_holder_id = network.genesis.founders[0].compute_id();
     let volumes = vec![UploadVolume { volume_id: 0, entry_holder_id, is_bulk: false, role: VolumeRole::Active }];
-    Ok(UploadOrder { tip_height: network.chain.lock().get_tip().height, block_interval_ms: 50, volumes })
+    Ok(UploadOrder { tip_height: network.chain.lock().get_tip().height, round_trip_ms: 50, volumes })
 }
 
 async fn accept_upload(

@@ -61,7 +61,8 @@ impl Synchronizer {
                 // Peers that claim the blocks and never send them must not prevent the use of a snapshot.
                 holder_count == 0
                     || (pruned_count > 0 && pruned_count + self.stall.ended_slice_count >= MAX_PRUNED_PEER_COUNT)
-                    || gap_length / SNAPSHOT_GAP_INTERVALS >= context.config.compute_snapshot_interval(context.state)
+                    || gap_length / context.state.pace().count_blocks(SNAPSHOT_GAP_INTERVALS)
+                        >= context.config.compute_snapshot_interval(context.state)
             }
         };
         let block_request = Request::FinalBlocks { height, first_batch_index };

@@ -142,7 +142,8 @@ impl Attester {
     fn add_candidate(&mut self, context: &Context, key: ReplicaKey, version: ReplicaVersion) {
         let candidates = self.candidates.entry(key).or_default();
         if candidates.iter().all(|candidate| candidate.version != version) {
-            let last_height = context.tip().height().saturating_add(context.parameters().release_blocks);
+            let block_count = context.tip().pace().count_blocks(context.parameters().release_blocks);
+            let last_height = context.tip().height().saturating_add(block_count);
             let status = CheckStatus::Waiting { start_ms: 0 };
             candidates.push(Candidate {
                 version,

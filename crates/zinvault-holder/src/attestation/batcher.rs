@@ -129,8 +129,7 @@ impl SealBatcher {
     fn submit_batches(&mut self, context: &mut Context) {
         let overload_ms = context.view.queue_delay_ms.saturating_mul(QUEUE_DELAY_FACTOR).min(MAX_OVERLOAD_SPACING_MS);
         (self.due_ms, self.overload_end_ms) = (None, context.now_ms.saturating_add(overload_ms));
-        let (final_height, interval_ms) =
-            (context.view.finalized.block.height, context.tip().pace().block_interval_ms());
+        let (final_height, interval_ms) = (context.view.finalized.block.height, context.tip().pace().round_trip_ms);
         let inclusion_timeout_ms = context.add_delay(interval_ms.saturating_mul(INCLUSION_INTERVAL_COUNT));
         while !(self.records.is_empty() && self.attestations.is_empty()) {
             let records = std::iter::from_fn(|| self.records.pop_first()).map(|(_, record)| record);

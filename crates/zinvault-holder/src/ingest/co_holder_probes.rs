@@ -27,8 +27,8 @@ const DIAL_DELAY_COUNT: u64 = 8;
 /// An operator is slow if its delay exceeds this, plus [`SLOWNESS_FACTOR`] times the median of the others.
 const SLOWNESS_MARGIN_MS: u64 = 600;
 const SLOWNESS_FACTOR: u64 = 3;
-/// A co-holder's tip and seal records may be this many blocks behind, since they take other paths.
-const TOLERATED_BLOCK_COUNT: u64 = 3;
+/// A co-holder's tip and seal records may be this many round trips behind, since they take other paths.
+const TOLERATED_ROUND_TRIP_COUNT: u64 = 3;
 /// The volumes of a co-holder take no uploads once it has been slow for this long.
 const MIN_SLOW_MS: u64 = 500;
 /// Time in which a co-holder is not slow cancels this fraction as much time in which it was.
@@ -180,7 +180,7 @@ impl CoHolderProbes {
         let least_ms = duration_ms.min(least_ms.saturating_add(duration_ms.saturating_sub(least_ms).div_ceil(32)));
         let smoothed_ms = smoothed_ms.saturating_mul(3).saturating_add(duration_ms.min(max_ms)) / 4;
         let lag_count = condition.map_or(0, |it| probe.height.saturating_sub(it.tip_height));
-        let lag_ms = lag_count.saturating_mul(context.tip().pace().block_interval_ms());
+        let lag_ms = lag_count.saturating_mul(context.tip().pace().block_interval_ms);
         let delays_ms = [
             condition.map_or(0, |it| it.get_delay_ms()),
             lag_ms.saturating_sub(get_tolerated_lag_ms(context)),
@@ -303,7 +303,7 @@ fn is_outlier(delay_ms: u64, mut others_ms: Vec<u64>) -> bool {
 }
 
 fn get_tolerated_lag_ms(context: &Context) -> u64 {
-    context.tip().pace().block_interval_ms().saturating_mul(TOLERATED_BLOCK_COUNT)
+    context.tip().pace().round_trip_ms.saturating_mul(TOLERATED_ROUND_TRIP_COUNT)
 }
 
 fn get_probe_timeout_ms(context: &Context) -> u64 {

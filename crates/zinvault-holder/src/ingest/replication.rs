@@ -65,7 +65,7 @@ pub(super) struct Replications {
 impl Replications {
     /// Counts a small file against the volume's rate limit, unless that is reached or a holder is behind.
     pub fn admit_file(&mut self, context: &Context, volume_id: VolumeId, size: u64) -> Result<(), WireError> {
-        let (now_ms, interval_ms) = (context.now_ms, context.tip().pace().block_interval_ms());
+        let (now_ms, interval_ms) = (context.now_ms, context.tip().pace().round_trip_ms);
         if let queue_delay_ms @ MAX_QUEUE_DELAY_MS.. = context.view.queue_delay_ms {
             let message = format!("the node is {queue_delay_ms} ms behind with blocks and batches");
             return Err(WireError::new_busy(RetryScope::Network, queue_delay_ms, message));

@@ -11,7 +11,7 @@ use zinvault_seal::Hash;
 use zinvault_wire::{ErrorCode, Retry, RetryScope, WireError};
 
 use super::sealer_limits::SealerLimits;
-use crate::admission::{AdmissionError, Capacity, ReservationTable};
+use crate::admission::{AdmissionError, Capacity, ReservationTable, find_max_delayed_height};
 use crate::context::Context;
 
 /// The reservations and the capacity as of one tip, so that no deal counts both as reserved and as recorded.
@@ -32,8 +32,9 @@ impl Reservations {
         if std::mem::replace(&mut self.tip_hash, state.tip_hash()) != state.tip_hash() {
             self.capacity = None;
             let is_settled = |deal: &Deal| state.check_deal(deal).is_err();
-            let delayed_ids = self.table.release_settled_deals(state.tick(), state.height(), is_settled);
-            self.early_table.release_settled_deals(state.tick(), state.height(), is_settled);
+            let max_delayed_height = find_max_delayed_height(state);
+            let delayed_ids = self.table.release_settled_deals(state.tick(), max_delayed_height, is_settled);
+            self.early_table.release_settled_deals(state.tick(), max_delayed_height, is_settled);
             self.sealer_limits.handle_tip(context, &delayed_ids);
         }
     }

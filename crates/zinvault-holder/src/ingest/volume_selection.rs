@@ -13,9 +13,9 @@ use super::reservations::convert_deal_error;
 use crate::backlog::count_waited_intervals;
 use crate::context::Context;
 
-/// A closed volume takes the uploads of senders whose order is up to this many blocks old.
-const MAX_CLOSED_BLOCKS: u64 = 8;
-/// A volume takes no small files while a deal has been unsaved for this many block intervals.
+/// A closed volume takes the uploads of senders whose order is up to this many round trips old.
+const MAX_CLOSED_ROUND_TRIPS: u64 = 8;
+/// A volume takes no small files while a deal has been unsaved for this many round trips.
 const MAX_UNSAVED_INTERVAL_COUNT: u64 = 16;
 
 /// Another holder of a volume, or one of its standbys.
@@ -70,7 +70,8 @@ impl Ingest<'_> {
         let volume_id = requested_id.filter(|&id| get_writable_volume(self.context, id, deal.size).is_ok());
         let Some(volume) = volume_id.and_then(|id| state.get_volume(id)) else { return self.admit_relay(deal) };
         let listed = self.state.order.iter().find(|listed| listed.volume_id == volume.id).copied();
-        let has_just_closed = volume.closed_height >= Some(state.height().saturating_sub(MAX_CLOSED_BLOCKS))
+        let has_just_closed = volume.closed_height
+            >= Some(state.height().saturating_sub(state.pace().count_blocks(MAX_CLOSED_ROUND_TRIPS)))
             && volume.closed_tick >= Some(state.tick().saturating_sub(2));
         if !listed.map_or(has_just_closed, |listed| listed.entry_holder_id == self.context.operator_id) {
             return self.admit_relay(deal);
@@ -104,7 +105,7 @@ impl Ingest<'_> {
             return Ok(());
         }
         let message = format!("the holders of volume {} are behind with earlier deals", volume.id);
-        Err(WireError::new_busy(RetryScope::Volume, state.pace().block_interval_ms(), message))
+        Err(WireError::new_busy(RetryScope::Volume, state.pace().round_trip_ms, message))
     }
 
     fn check_co_holders(

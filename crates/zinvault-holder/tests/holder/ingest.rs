@@ -221,7 +221,7 @@ fn late_sealers_refuse_a_heavy_account_before_a_light_one() {
         let build_upload = |byte| viewed.chain.build_upload(derive_account_id(0), volume_id, &vec![byte; 1 << 20]);
         let uploads = (0..file_count).map(build_upload).collect();
         viewed.produce_block(uploads);
-        let late_ms = viewed.chain.state.ledger_time_ms() + 8 * viewed.chain.state.pace().block_interval_ms();
+        let late_ms = viewed.chain.state.ledger_time_ms() + 8 * viewed.chain.state.pace().round_trip_ms;
         while viewed.chain.state.ledger_time_ms() < late_ms {
             viewed.produce_block(Vec::new());
             // The last block may come so late that the uploads are no longer recent.

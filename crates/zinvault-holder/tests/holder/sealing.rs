@@ -67,7 +67,7 @@ fn an_unrecorded_record_is_repeated_in_the_same_batch_after_six_block_intervals_
     viewed.produce_block(Vec::new());
     let tasks = list_tasks(&holder.give_view(viewed.build_view()));
     assert!(count_records(&holder.give_events(tasks.iter().flat_map(finish_task))).is_empty());
-    let repeat_ms = start_ms + 6 * viewed.chain.state.pace().block_interval_ms();
+    let repeat_ms = start_ms + 6 * viewed.chain.state.pace().round_trip_ms;
     assert!(count_records(&holder.advance_time(repeat_ms - holder.now_ms - 1)).is_empty());
     let list_hashes = |actions: &[Action]| BTreeSet::from_iter(list_batches(actions).iter().map(|it| it.hash()));
     assert_eq!(list_hashes(&holder.advance_time(1)), list_hashes(&first_actions));

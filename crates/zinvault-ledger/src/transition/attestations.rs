@@ -98,7 +98,8 @@ impl Transition<'_> {
             }
         }
         let (unattested_ids, expects_records) = (list_unattested_ids(volume), volume.has_waiting_receipts());
-        let min_height = self.height().saturating_sub(2 * self.parameters.release_blocks);
+        let min_height =
+            self.height().saturating_sub(self.state.pace().count_blocks(2 * self.parameters.release_blocks));
         for attester in &mut volume.replicas {
             attester.attestations.retain(|(id, height)| {
                 unattested_ids.contains(id) || expects_records && *height >= min_height && !previous_ids.contains(id)

@@ -45,7 +45,7 @@ impl Transition<'_> {
     pub(super) fn compute_earliest_confirmable_ms(&self) -> u64 {
         let block_count = self.parameters.confirmation_depth + 1;
         let max_age_ms = (MAX_CONFIRMATION_UNITS * self.parameters.time_unit_ms)
-            .max(2 * block_count * self.state.pace().block_interval_ms());
+            .max(2 * block_count * self.state.pace().round_trip_ms);
         self.state.timestamp_ms().saturating_sub(max_age_ms)
     }
 }

@@ -203,7 +203,10 @@ impl Transition<'_> {
             let rate = TIMEOUT_RATE_FACTOR * self.parameters.min_sealing_rate;
             let timeout_ms = self.parameters.time_unit_ms * TIMEOUT_PERCENT / 100
                 + compute_sealing_ms((chunk_count - savable_count) * CHUNK_BYTES, rate);
-            let (height, time_ms) = (self.height() + TIMEOUT_BLOCKS, self.now_ms() + timeout_ms);
+            let (height, time_ms) = (
+                self.height() + TIMEOUT_BLOCKS,
+                self.now_ms() + timeout_ms.max(self.state.compute_min_wait_ms(TIMEOUT_BLOCKS)),
+            );
             running.unwrap_or(ProgressMark { height, time_ms, chunk_count })
         });
         savable_count

@@ -7,8 +7,8 @@ use super::Transition;
 use crate::ids::{REPLICA_COUNT, VolumeId};
 use crate::upload_order::{DEAL_OVERHEAD_BYTES, MAX_OPEN_VOLUMES, QueuedVolume, VolumeRole};
 
-/// The time constant of the smoothed load, in block intervals.
-const SMOOTHING_BLOCK_COUNT: u64 = 8;
+/// The time constant of the smoothed load, in round trips.
+const SMOOTHING_ROUND_TRIP_COUNT: u64 = 8;
 /// An active volume is bypassed in a block that gives a spare volume more than this many times its deals.
 const BYPASS_FACTOR: usize = 4;
 /// At this `bypass_count` a volume moves to the end of the queue, and its next holder becomes the entry holder.
@@ -47,7 +47,7 @@ impl Transition<'_> {
             byte_counts[usize::from(self.parameters.is_bulk_file(entry.size))] +=
                 u128::from(entry.size + DEAL_OVERHEAD_BYTES);
         }
-        let smoothing_ms = u128::from(SMOOTHING_BLOCK_COUNT * self.state.pace().block_interval_ms());
+        let smoothing_ms = u128::from(SMOOTHING_ROUND_TRIP_COUNT * self.state.pace().round_trip_ms);
         let step_ms = u128::from(self.state.globals.clock.last_step_ms);
         for (rate, byte_count) in self.state.globals.volume_queue.rates.iter_mut().zip(byte_counts) {
             let new_rate = (u128::from(*rate) * smoothing_ms + byte_count * 1_000) / (smoothing_ms + step_ms);

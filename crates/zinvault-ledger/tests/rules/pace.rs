@@ -15,7 +15,7 @@ fn sign_report(chain: &TestChain, index: usize, link_delay_ms: u32) -> VerifiedB
 fn report_delays(chain: &mut TestChain, delays_ms: &[u32]) -> u64 {
     let reports = delays_ms.iter().enumerate().map(|(index, &delay_ms)| sign_report(chain, index, delay_ms)).collect();
     chain.run_block(reports);
-    chain.state.pace().block_interval_ms()
+    chain.state.pace().round_trip_ms
 }
 
 fn start_chain() -> TestChain {
@@ -29,7 +29,7 @@ fn start_chain() -> TestChain {
 #[test]
 fn durations_scale_together_between_the_floor_and_the_delay_bound() {
     let mut chain = start_chain();
-    assert_eq!(chain.state.pace().block_interval_ms(), 3_000);
+    assert_eq!(chain.state.pace().round_trip_ms, 3_000);
     for (delay_ms, expected_interval_ms) in [(0, 375), (200, 450), (1_000, 2_250), (u32::MAX, 3_000), (100, 375)] {
         assert_eq!(report_delays(&mut chain, &[delay_ms; 10]), expected_interval_ms);
         assert_eq!(chain.state.pace().witness_timeout_ms, 2 * chain.state.pace().lottery_mean_ms);

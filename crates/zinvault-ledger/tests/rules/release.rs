@@ -324,7 +324,7 @@ fn measure_backdating_ms(dishonest_holder_count: usize, private_block_count: usi
 #[test]
 fn one_honest_holder_prevents_a_backdated_receipt() {
     let state = start_fast_chain().state;
-    let max_backdating_ms = 2 * (state.parameters().confirmation_depth + 1) * state.pace().block_interval_ms();
+    let max_backdating_ms = 2 * (state.parameters().confirmation_depth + 1) * state.pace().round_trip_ms;
     // The longest private chain releases the deal.
     for private_block_count in [0, 10, 120] {
         let backdating_ms = measure_backdating_ms(2, private_block_count);

@@ -13,8 +13,8 @@ use zinvault_ledger::saved::SavedProof;
 use zinvault_ledger::transition::{AppliedBlock, build_saved_proofs};
 use zinvault_seal::merkle::{Accumulator, build_path};
 
-/// The blocks before a volume's last one that are remembered. Receipts follow their deals much sooner.
-const REMEMBERED_BLOCK_COUNT: u64 = 64;
+/// The round trips before a volume's last block that are remembered. Receipts follow their deals much sooner.
+const REMEMBERED_ROUND_TRIPS: u64 = 64;
 /// A volume that has not changed for this many blocks is forgotten.
 const MAX_IDLE_BLOCKS: u64 = 8_192;
 
@@ -47,7 +47,8 @@ impl RecentSaves {
         let (height, mut volumes) = (applied.state.height(), self.volumes.lock());
         for volume in applied.appended.iter().filter_map(|deals| applied.state.get_volume(deals.volume_id)) {
             let VolumeBlocks { appends, saves } = volumes.entry(volume.id).or_default();
-            let remembered_heights = height.saturating_sub(REMEMBERED_BLOCK_COUNT)..height;
+            let remembered_heights =
+                height.saturating_sub(applied.state.pace().count_blocks(REMEMBERED_ROUND_TRIPS))..height;
             appends.retain(|(height, _)| remembered_heights.contains(height));
             saves.retain(|(height, _)| remembered_heights.contains(height));
             let first = volume.appends.iter().find(|append| append.height == height);
