@@ -3,9 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::future::join_all;
-use futures::stream::FuturesUnordered;
 use serde::Serialize;
 use zinvault_ledger::batch::MAX_DEMAND_POSITIONS;
 use zinvault_ledger::chunk_proof::{ChunkProof, ReplicaVersion};
@@ -88,15 +86,6 @@ impl Client {
             .into_iter()
             .map(|copy| self.audit_copy(volume_id, copy, draw_positions(entry, sample_count), reader));
         Ok(FileAudit { file_id, volume_id, chunk_count, sample_count, replicas: join_all(audits).await })
-    }
-
-    /// Returns whether some copy of the volume `volume_id` proves random chunks of the file of `entry`.
-    pub(crate) async fn has_proven_copy(&self, volume_id: VolumeId, entry: &DealEntry, reader: &AccountKey) -> bool {
-        let Ok(Some(volume)) = self.state.volumes.run_query(volume_id).await else { return false };
-        let positions = draw_positions(entry, entry.chunk_count().min(MAX_DEMAND_POSITIONS as u64));
-        let copies = volume.list_auditable_copies(entry.first_chunk..entry.end_chunk()).into_iter();
-        let audits = copies.map(|copy| self.audit_copy(volume_id, copy, positions.clone(), Some(reader)));
-        FuturesUnordered::from_iter(audits).any(|audit| std::future::ready(audit.verdict == AuditVerdict::Passed)).await
     }
 
     /// Holders prove a withheld deal only to its account, and their refusal must not count as a failed audit.

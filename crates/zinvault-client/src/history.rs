@@ -80,7 +80,7 @@ pub struct FileHistory {
     /// The blocks in which the ledger has counted more events than any node supplied. Oldest first. The first gap may
     /// start below the deal, and then its count includes events that precede the file.
     pub gaps: Vec<HistoryGap>,
-    /// Events below this height may be missing without a gap. `None` before protocol version 3, which counts none.
+    /// Events below this height may be missing without a gap. `None` if the ledger does not count them.
     pub counted_from_height: Option<Height>,
     /// Describes the deals and terms that may be missing, and that the ledger cannot count as `gaps`.
     pub omissions: Vec<String>,

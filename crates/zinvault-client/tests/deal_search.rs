@@ -54,14 +54,14 @@ async fn lagging_holders_do_not_make_a_saved_file_pending() {
 }
 
 #[tokio::test]
-async fn earlier_release_does_not_hide_damage_with_the_bytes_of_another_deal() {
+async fn damage_is_not_hidden_by_the_bytes_of_another_deal() {
     let network = MockNetwork::start_with(false, 10_000).await;
     let account = AccountKey::new(Keyring::from_seed(&[7; 32]), None);
     let request = UploadRequest::from_bytes(account.clone(), vec![1; 1_500_000]);
     let entry = *network.start_client().upload_unlisted_file(&request).await.unwrap().entry();
-    for (behavior, expected) in [(Behavior::Honest, true), (Behavior::ListsSecondDeal, false)] {
+    network.set_behavior([0], Behavior::SelectsDamagedDeal);
+    for (behavior, expected) in [(Behavior::Honest, true), (Behavior::SelectsDamagedDeal, false)] {
         network.set_behavior(1..OPERATOR_COUNT, behavior);
-        network.set_behavior([0], Behavior::SelectsDamagedDeal);
         assert_eq!(network.start_client().is_deal_readable(0, &entry, &account).await, expected, "{behavior:?}");
     }
 }
@@ -141,10 +141,10 @@ async fn two_holders_do_not_hide_the_deal_of_an_account() {
     assert!(matches!(error, Some(ClientError::Unavailable(_))), "{error:?}");
 }
 
-/// Stores a file on a ledger of `version`, after which the third holder is down.
-async fn start_with_two_holders(version: u8) -> (Arc<MockNetwork>, DealEntry) {
+/// Stores a file on a ledger with provable state, after which the third holder is down.
+async fn start_with_two_holders() -> (Arc<MockNetwork>, DealEntry) {
     let network = MockNetwork::start_with(false, 10_000).await;
-    network.chain.lock().state_version = Some(version);
+    network.chain.lock().state_version = Some(zinvault_ledger::version::PROTOCOL_VERSION);
     let entry = *store_file(&network.start_client()).await.entry();
     network.set_behavior(3..OPERATOR_COUNT, Behavior::LacksDeals);
     network.set_behavior([2], Behavior::Unavailable);
@@ -152,17 +152,8 @@ async fn start_with_two_holders(version: u8) -> (Arc<MockNetwork>, DealEntry) {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: two holders hide an account's deal")]
-async fn two_holders_do_not_hide_the_deal_of_an_account_in_version3() {
-    let (network, entry) = start_with_two_holders(3).await;
-    network.set_behavior([0, 1], Behavior::DeniesFiles);
-    let error = network.start_client().find_deal(entry.file_id, Some(entry.account_id)).await.err();
-    assert!(!matches!(error, Some(ClientError::NotFound { .. })), "known issue: two holders hide an account's deal");
-}
-
-#[tokio::test]
 async fn two_holders_prove_only_a_true_absence() {
-    let (network, entry) = start_with_two_holders(4).await;
+    let (network, entry) = start_with_two_holders().await;
     let error = network.start_client().find_deal(entry.file_id, Some(derive_account_id(1))).await.err();
     assert!(matches!(error, Some(ClientError::NotFound { .. })), "{error:?}");
     for (behavior, third_behavior, expected_text) in [

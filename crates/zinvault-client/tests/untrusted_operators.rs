@@ -409,23 +409,3 @@ async fn renewal_is_not_the_earliest_receipt_while_no_operator_supplies_the_cata
     assert!(error.to_string().contains("may have the first receipt"), "{error}");
     assert_eq!(client.get_latest_receipt(file_id, Some(account.id)).await.unwrap().entry().sequence, 1);
 }
-
-#[tokio::test]
-#[should_panic(expected = "known issue: holders of an earlier release hide a damaged chunk")]
-async fn holders_of_an_earlier_release_do_not_hide_one_damaged_chunk() {
-    // With production's timeouts, a busy machine fails no query.
-    let network = MockNetwork::start_with(false, 10_000).await;
-    network.chain.lock().state_version = Some(3);
-    let request = make_request(&[1; 300 << 10]);
-    let entry = *run_upload(&network.start_client(), request.clone()).await.unwrap().entry();
-    network.seal_first_deal();
-    network.set_behavior(0..OPERATOR_COUNT, Behavior::ListsSecondDeal);
-    let client = network.start_client();
-    assert!(client.is_deal_readable(0, &entry, &request.account).await);
-    // The sample has each position with a chance of 11%, and all of these with one under 1e-28.
-    for position in (0..300).step_by(10) {
-        network.chain.lock().sealed_copies.iter_mut().for_each(|copy| copy.damaged_position = Some(position));
-        let is_readable = client.is_deal_readable(0, &entry, &request.account).await;
-        assert!(!is_readable, "known issue: holders of an earlier release hide a damaged chunk");
-    }
-}

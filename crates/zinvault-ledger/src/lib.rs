@@ -44,8 +44,11 @@ pub mod test_utils;
 pub mod transition;
 pub mod upload_order;
 pub mod version;
+#[cfg(feature = "test-utils")]
 pub mod version1;
-pub mod version2;
+#[cfg(not(feature = "test-utils"))]
+mod version1;
+mod version2;
 mod version3;
 mod version4;
 pub mod volume;

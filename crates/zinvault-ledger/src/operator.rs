@@ -227,7 +227,7 @@ pub struct Operator {
 
 impl Operator {
     /// Returns whether the owner may replace the keys. A draining operator still votes and is audited.
-    pub fn may_rotate_keys(&self, rules: &crate::rules::Rules) -> bool {
+    pub(crate) fn may_rotate_keys(&self, rules: &crate::rules::Rules) -> bool {
         self.membership == Membership::Active
             || (self.membership == Membership::Draining && rules.rotates_draining_keys)
     }

@@ -44,7 +44,7 @@ macro_rules! define_rules {
 define_rules! {
     // Uploads
     /// Whether few volumes are open, in the order of [`crate::upload_order`]. Otherwise every operator has several.
-    pub has_upload_order: bool = false => true;
+    pub(crate) has_upload_order: bool = false => true;
     /// The most ticks after its closing for which a volume takes files other than bulk files.
     pub(crate) closing_grace_ticks: u64 = u64::MAX => 6;
     /// The bytes by which a volume may already exceed `volume_bytes` when it takes a small file.
@@ -74,13 +74,13 @@ define_rules! {
     /// Whether an account's first deposit also brings it the deposits that named its id as a key.
     pub(crate) recovers_deposits_to_ids: bool = false => false => true;
     /// Whether a signer can invalidate its pending records, with `ConsumeNonce` or by repeating its last order.
-    pub cancels_pending_records: bool = false => false => true;
+    pub(crate) cancels_pending_records: bool = false => false => true;
     /// Whether an account's order also withholds the expired deals of other accounts for its file.
-    pub withholds_expired_deals: bool = false => false => true;
+    pub(crate) withholds_expired_deals: bool = false => false => true;
 
     // Catalogs
     /// Whether accounts keep their [`crate::balance::BalanceTotals`].
-    pub has_balance_totals: bool = false => true;
+    pub(crate) has_balance_totals: bool = false => true;
     /// Whether deals may carry catalog entries, and accounts have a [`crate::catalog_log::CatalogLog`].
     pub has_catalog_log: bool = false => true;
     /// Whether a commit can depend on the end of the log. See [`crate::records::AccountAction::CommitWholeLog`].
@@ -115,8 +115,6 @@ define_rules! {
     pub(crate) ignores_failed_replacements: bool = false => true;
     /// Each of a volume's stalled replacements divides what its other repairs take in their operators' windows by this.
     pub(crate) stalled_window_divisor: u64 = 1 => 2;
-    /// Whether operators decode stripes for a replacement. Nodes of earlier versions lack that protocol.
-    pub shares_decoding: bool = false => false => true;
     /// Whether a late repair gets its scan audit without waiting for attesters.
     pub(crate) scans_late_repairs: bool = false => false => true;
     /// Whether answered audits enter a [`crate::storage_estimate::LongTermEstimate`].
@@ -127,7 +125,7 @@ define_rules! {
     /// How often in one volume a standby that has missed a timeout may catch up instead of being replaced.
     pub(crate) max_standby_graces: u8 = 0 => 0 => 2;
     /// Whether a standby's copy counts only once two holders have attested it.
-    pub attests_standbys: bool = false => false => true;
+    pub(crate) attests_standbys: bool = false => false => true;
     /// Whether a new volume gets a third standby if the archive's storage factor allows it.
     pub(crate) has_extra_standbys: bool = false => false => true;
     /// Whether a volume gets one more standby while a holder's report of another has not led to a dismissal.
@@ -139,7 +137,7 @@ define_rules! {
     /// Whether a standby is paid up to its lapse, or up to `grace_ms` before its dismissal.
     pub(crate) pays_failed_standbys: bool = false => false => true;
     /// Whether a standby may report the loss of its copy.
-    pub accepts_standby_losses: bool = false => false => true;
+    pub(crate) accepts_standby_losses: bool = false => false => true;
     /// Whether expiry follows a step of the timestamps only as ledger time passes. See [`State::get_expiry_time_ms`].
     pub(crate) delays_expiry_after_steps: bool = false => false => true;
 
@@ -150,22 +148,18 @@ define_rules! {
     pub(crate) keeps_online_founders: bool = false => false => true;
     /// Whether the founding file gives only a fallback ticket to a voter without a recorded copy of it.
     pub(crate) requires_founding_copy: bool = false => false => true;
-    /// The voters of each row of the vote grid that relay votes at a time, or `None` if all do.
-    pub vote_aggregator_count: Option<usize> = None => Some(3);
 
     // History and withholding
     /// Whether blocks may contain orders, and the state root covers them.
-    pub has_withholding: bool = false => true;
+    pub(crate) has_withholding: bool = false => true;
     /// Whether custodians must confirm the chunks that an answer leaves out. Otherwise those count as stored.
-    pub audits_withheld_chunks: bool = false => false => true;
+    pub(crate) audits_withheld_chunks: bool = false => false => true;
     /// Whether a withheld chunk has a ticket, which is a sealing of zeros.
-    pub has_blank_tickets: bool = true => true => false;
+    pub(crate) has_blank_tickets: bool = true => true => false;
     /// Whether each volume has a [`crate::history::EventCount`].
     pub(crate) counts_history_events: bool = false => true;
     /// Whether the removal of a volume with saved files records the final count of its events.
     pub(crate) closes_histories: bool = false => false => true;
-    /// Whether nodes divide old headers and finality proofs among them. Otherwise every node keeps all.
-    pub shards_old_headers: bool = false => true;
 }
 
 impl Rules {

@@ -105,11 +105,6 @@ impl VoterSet {
         compute_lock_quorum_weight(self.compute_total_weight())
     }
 
-    /// Returns whether the voters sign lock votes, which nodes of version 1 cannot decode.
-    pub fn has_lock_votes(&self) -> bool {
-        self.protocol_version > 1
-    }
-
     /// Returns the rules of the version that fixed the set.
     pub fn rules(&self) -> &'static Rules {
         Rules::for_version(self.protocol_version)

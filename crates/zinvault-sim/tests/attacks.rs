@@ -84,7 +84,7 @@ fn omitted_chunks_reach_no_receipt() {
         let options = ScenarioOptions { nodes, blocks, strategies, protocol_version, ..ScenarioOptions::default() };
         run_seeds(Scenario::DishonestHolders, 0..1, &options, |_| ())
     };
-    for version in zinvault_sim::actors::OLD_VERSION..=zinvault_ledger::version::PROTOCOL_VERSION {
+    for version in zinvault_ledger::version::MIN_LIVE_VERSION..=zinvault_ledger::version::PROTOCOL_VERSION {
         let report = run_version(version);
         assert!(report.violations == 0 && report.extra_figures["mean_faked_replicas"] > 0.0, "{report:#?}");
     }

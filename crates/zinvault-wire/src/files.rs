@@ -99,13 +99,13 @@ pub struct DealsResponse {
 
 /// A deal in a final block.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum StoredDeal {
     /// No final `Saved` outcome covers the deal yet. A hint.
     Pending(DealEntry),
-    /// The deal was voided and refunded. A hint.
-    Voided(DealEntry),
     /// `proof` leads to the prefix in `saved_proofs[saved_proof_index]`, the first outcome that covers the deal.
-    Saved { proof: DealProof, saved_proof_index: u32 },
+    Saved { proof: DealProof, saved_proof_index: u32 } = 2,
     /// The catalog entry of the preceding `Saved` deal, with a proof to the same prefix.
     AttachedEntry(DealProof),
 }

@@ -41,7 +41,7 @@ pub struct StateResponse {
     pub operators: Vec<(OperatorId, StateProof<OperatorId, Operator>)>,
 }
 
-/// Asks for a page of deposits and withdrawals. Under protocol version 1 the answer is `NotFound`.
+/// Asks for a page of deposits and withdrawals.  
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct TransfersRequest {
     /// See [`StateRequest::known_anchor_hash`].
@@ -62,7 +62,7 @@ pub struct KeyOwnerRequest {
     pub key: PublicKey,
 }
 
-/// Asks for the current parameters and the proposals to change them. The answer is `NotFound` in version 1.
+/// Asks for the current parameters and the proposals to change them.  
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ParametersRequest {
     /// See [`StateRequest::known_anchor_hash`].

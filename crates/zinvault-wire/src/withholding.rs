@@ -1,4 +1,4 @@
-//! Calls about withheld files. Nodes answer them from protocol version 3 on.
+//! Calls about withheld files.  
 
 use std::time::Duration;
 

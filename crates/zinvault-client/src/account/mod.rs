@@ -1,6 +1,7 @@
 //! Accounts: their keys, their proven state, and the records that they sign beside deals.
 
 mod transfers;
+mod unlisted_withdrawals;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -12,7 +13,6 @@ use zinvault_ledger::crypto::{Keyring, PublicKey};
 use zinvault_ledger::ids::{AccountId, Credits, FileId, Height, OperatorId};
 use zinvault_ledger::operator::Operator;
 use zinvault_ledger::records::{AccountAction, AccountRecord, Signable};
-use zinvault_ledger::rules::Rules;
 
 use crate::chain::MAX_STATE_LAG_BLOCKS;
 use crate::config::ClientConfig;
@@ -196,11 +196,7 @@ impl Client {
     ///
     /// That record may be applied first, so the caller must read the state again.
     pub async fn consume_nonce(&self, account: &AccountKey, nonce: u64) -> Result<(), ClientError> {
-        if Rules::for_version(self.light_client.fetch_state_version().await?).cancels_pending_records {
-            self.submit_account_action(account, nonce, AccountAction::ConsumeNonce).await.map(drop)
-        } else {
-            self.wait_for_pending_records().await
-        }
+        self.submit_account_action(account, nonce, AccountAction::ConsumeNonce).await.map(drop)
     }
 
     /// Waits until the state shows the records that are in pools now, unless several producers in a row omit them.

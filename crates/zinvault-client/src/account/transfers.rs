@@ -1,138 +1,17 @@
-//! Proven lists of deposits and withdrawals. The ledger keeps them from protocol version 2 on.
+//! Proven lists of deposits and withdrawals.
 
-use futures::{StreamExt, TryStreamExt};
-use serde::Deserialize;
-use serde_json::Value;
-use zinvault_ledger::ids::{AccountId, Credits, Height};
+use zinvault_ledger::ids::AccountId;
 use zinvault_ledger::state::{Transfer, TransferCounters, TransferCursor};
-use zinvault_ledger::version::ProtocolVersion;
 
-use crate::transport::CallError;
 use crate::{Client, ClientError};
 
-const MAX_BLOCK_DOCUMENT_LENGTH: usize = 64 << 20;
-/// A day of blocks, which is what nodes retain.
-const MAX_SEARCHED_BLOCK_COUNT: usize = 8_640;
-const MAX_CONCURRENT_BLOCKS: usize = 8;
-
-/// The fields of a node's `/v1/blocks/{height}` that show a withdrawal.
-#[derive(Deserialize)]
-struct BlockDocument {
-    finalized: bool,
-    pruned: bool,
-    /// Nodes of earlier releases omit it.
-    protocol_version: Option<ProtocolVersion>,
-    records: Vec<Value>,
-}
-
-impl BlockDocument {
-    /// Returns the amount of the matching withdrawal.
-    fn find_withdrawal(&self, account_id: &str, reference: &str) -> Option<Credits> {
-        let is_match = |record: &&Value| {
-            record["type"] == "withdrawn" && record["account_id"] == account_id && record["reference"] == reference
-        };
-        self.records.iter().find(is_match)?["amount"].as_u64()
-    }
-}
-
 impl Client {
-    /// Reads the counters and one page of transfers. Returns `None` while the network runs protocol version 1.
+    /// Reads the counters and one page of transfers.
     pub async fn fetch_transfer_page(
         &self,
         cursor: TransferCursor,
-    ) -> Result<Option<(TransferCounters, Vec<Transfer>)>, ClientError> {
-        // A node of version 1 does not know the request.
-        if self.light_client.fetch_state_version().await? == 1 {
-            return Ok(None);
-        }
-        self.light_client.fetch_transfers(cursor).await.map(Some)
-    }
-
-    /// Searches the final blocks from `first_height` on for a withdrawal, which protocol version 1 lists nowhere else.
-    ///
-    /// A quorum of operators must agree on each block, since the answer has no proof.
-    pub async fn has_withdrawal_in_blocks(
-        &self,
-        account_id: AccountId,
-        reference: &str,
-        first_height: Height,
-    ) -> Result<bool, ClientError> {
-        let (light_client, account_id) = (&self.light_client, &account_id.to_string());
-        let last_height = light_client.get_recent_final_block().await.height;
-        self.wait_until_state_is_visible().await;
-        let quorum = light_client.resolve_quorum().await;
-        for height in first_height..=last_height {
-            let path = &format!("/v1/blocks/{height}");
-            let mut hedge = light_client.hedge_across_quorum(&quorum, |node| async move {
-                let block: BlockDocument = node.fetch_json(path, MAX_BLOCK_DOCUMENT_LENGTH).await?;
-                let has_match =
-                    (block.finalized && !block.pruned).then(|| block.find_withdrawal(account_id, reference).is_some());
-                has_match.ok_or(CallError::from_invalid("the block is pruned or not final"))
-            });
-            let mut voters = [Vec::new(), Vec::new()];
-            while !voters.iter().any(|nodes| quorum.is_reached(nodes)) {
-                let response = hedge.wait_for_response().await;
-                let (node, has_match) = response.ok_or_else(|| hedge.build_error(&format!("block {height}")))?;
-                voters[usize::from(has_match)].push(node);
-            }
-            if quorum.is_reached(&voters[1]) {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
-    async fn fetch_block_document(&self, height: Height) -> Result<BlockDocument, ClientError> {
-        let path = &format!("/v1/blocks/{height}");
-        let hedge = self.light_client.hedge_across_nodes(|node| async move {
-            let block: BlockDocument = node.fetch_json(path, MAX_BLOCK_DOCUMENT_LENGTH).await?;
-            block.finalized.then_some(block).ok_or(CallError::from_invalid("the block is not final"))
-        });
-        hedge.get_first_response(&format!("block {height}")).await
-    }
-
-    /// Finds the last block up to `max_height` that has protocol version 1 or is pruned, or else returns 0.
-    ///
-    /// The steps back double, so that the search needs no header that is much older than the retained blocks.
-    async fn find_last_version1_height(&self, max_height: Height) -> Result<Height, ClientError> {
-        let (mut heights, mut step) = (0..max_height + 1, 1);
-        while heights.start + 1 < heights.end {
-            let height = heights.end.saturating_sub(step).max(heights.start.midpoint(heights.end));
-            let block = self.fetch_block_document(height).await?;
-            if block.pruned || block.protocol_version == Some(1) {
-                heights.start = height;
-            } else {
-                (heights.end, step) = (height, step.saturating_mul(2));
-            }
-        }
-        Ok(heights.start)
-    }
-
-    /// Searches the retained blocks of protocol version 1, newest first, for the height and amount of a withdrawal.
-    /// The result is one node's word.
-    pub async fn find_recent_withdrawal(
-        &self,
-        account_id: AccountId,
-        reference: &str,
-    ) -> Result<Option<(Height, Credits)>, ClientError> {
-        if self.network().parameters().protocol_version() > 1 {
-            return Ok(None);
-        }
-        let is_upgraded = self.light_client.fetch_state_version().await? > 1;
-        let mut last_height = self.light_client.get_recent_final_block().await.height;
-        self.wait_until_state_is_visible().await;
-        if is_upgraded {
-            last_height = self.find_last_version1_height(last_height).await?;
-        }
-        let heights = futures::stream::iter((1..=last_height).rev().take(MAX_SEARCHED_BLOCK_COUNT));
-        let fetch_block = async |height| self.fetch_block_document(height).await.map(|block| (height, block));
-        let mut blocks = heights.map(fetch_block).buffered(MAX_CONCURRENT_BLOCKS);
-        while let Some((height, block)) = blocks.try_next().await?.filter(|(_, block)| !block.pruned) {
-            if let Some(amount) = block.find_withdrawal(&account_id.to_string(), reference) {
-                return Ok(Some((height, amount)));
-            }
-        }
-        Ok(None)
+    ) -> Result<(TransferCounters, Vec<Transfer>), ClientError> {
+        self.light_client.fetch_transfers(cursor).await
     }
 
     /// Lists all transfers of an account, oldest first.

@@ -9,7 +9,7 @@ use zinvault_ledger::proposal::ParameterStatus;
 
 use super::LightClient;
 use crate::transport::{CallError, Node};
-use crate::wire::{ParametersRequest, StateRequest};
+use crate::wire::ParametersRequest;
 use crate::{Client, ClientError};
 
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(5);
@@ -29,24 +29,11 @@ impl LightClient {
         let known_block = self.get_recent_final_block().await;
         let known_anchor_hash = known_block.hash;
         let call_node = |node: Arc<Node>| async move {
-            match node.send_request(&ParametersRequest { known_anchor_hash }).await {
-                Ok((anchor, proof)) => {
-                    let header = self.verify_state_anchor(&node, &anchor, known_block).await?;
-                    proof.verify(&header.state_root).map_err(CallError::from_invalid)?;
-                    let parameters = proof.parameters.to_version(header.protocol_version);
-                    let proposals = proof.proposals;
-                    Ok(ParameterStatus { parameters, proposals, ledger_time_ms: proof.ledger_time_ms })
-                }
-                // Version 1 has no such proof, because its parameters never change.
-                Err(error) => {
-                    let anchor =
-                        node.send_request(&StateRequest { known_anchor_hash, ..Default::default() }).await?.anchor;
-                    let version = self.verify_state_anchor(&node, &anchor, known_block).await?.protocol_version;
-                    let status =
-                        ParameterStatus { parameters: self.network.parameters().clone(), ..Default::default() };
-                    if version == 1 { Ok(status) } else { Err(error) }
-                }
-            }
+            let (anchor, proof) = node.send_request(&ParametersRequest { known_anchor_hash }).await?;
+            let header = self.verify_state_anchor(&node, &anchor, known_block).await?;
+            proof.verify(&header.state_root).map_err(CallError::from_invalid)?;
+            let parameters = proof.parameters.to_version(header.protocol_version);
+            Ok(ParameterStatus { parameters, proposals: proof.proposals, ledger_time_ms: proof.ledger_time_ms })
         };
         let status = self.hedge_across_nodes(call_node).get_first_response("the parameters").await?;
         self.network.set_prices(&status.parameters);

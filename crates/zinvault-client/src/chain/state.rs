@@ -188,17 +188,6 @@ impl LightClient {
         Ok(header)
     }
 
-    /// Reads the protocol version of a recent final block.
-    pub async fn fetch_state_version(&self) -> Result<ProtocolVersion, ClientError> {
-        let known_block = self.get_recent_final_block().await;
-        let request = &StateRequest { known_anchor_hash: known_block.hash, ..StateRequest::default() };
-        let call_node = |node: Arc<Node>| async move {
-            let response = node.send_request(request).await?;
-            Ok(self.verify_state_anchor(&node, &response.anchor, known_block).await?.protocol_version)
-        };
-        self.hedge_across_nodes(call_node).get_first_response("the ledger state").await
-    }
-
     /// Reads one page of transfers. The page of an account is never empty.
     pub async fn fetch_transfers(
         &self,

@@ -57,10 +57,6 @@ async fn fetch_deal_indices(
     light_client: &LightClient,
     request: &DealIndicesRequest,
 ) -> Result<Vec<Vec<u32>>, ClientError> {
-    // Before version 4, operators may lack the routes.
-    if light_client.fetch_state_version().await? < 4 {
-        return Ok(vec![Vec::new(); request.queries.len()]);
-    }
     let call_node = |node: Arc<Node>| async move {
         let lists = node.send_long_poll(request, light_client.network.time_unit()).await?;
         let (found, expected) = (lists.len(), request.queries.len());

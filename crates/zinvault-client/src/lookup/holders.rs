@@ -55,9 +55,9 @@ impl FoundDeal {
         (matches!(self.state, DealState::Saved(_)), self.entry.expires_at_ms)
     }
 
-    /// Returns whether the deal is neither voided nor expired at `now_ms`.
+    /// Returns whether the deal has not expired at `now_ms`.
     pub fn is_live(&self, now_ms: u64) -> bool {
-        !matches!(self.state, DealState::Voided) && self.entry.expires_at_ms > now_ms
+        self.entry.expires_at_ms > now_ms
     }
 
     /// Returns whether a write of the same bytes at `now_ms` needs no other deal.
@@ -70,7 +70,6 @@ impl FoundDeal {
 #[derive(Debug, Clone)]
 pub(crate) enum DealState {
     Pending,
-    Voided,
     Saved(Box<UnverifiedReceipt>),
 }
 
@@ -243,7 +242,7 @@ struct OpenQuery {
 impl OpenQuery {
     /// Returns whether the holders deny every deal of a file that the indexes list. All of them must then do so.
     fn contradicts_index(&self) -> bool {
-        !self.has_account && self.deals.iter().all(|deal| matches!(deal.state, DealState::Voided))
+        !self.has_account && self.deals.is_empty()
     }
 
     fn has_live_deal(&self, now_ms: u64) -> bool {
@@ -286,7 +285,6 @@ fn parse_deal(
     let (entry, state) = match deal {
         StoredDeal::AttachedEntry(_) => return Err(CallError::from_invalid("a catalog entry follows no deal")),
         StoredDeal::Pending(entry) => (entry, DealState::Pending),
-        StoredDeal::Voided(entry) => (entry, DealState::Voided),
         StoredDeal::Saved { proof, saved_proof_index } => {
             let volume = (volume_proofs.get(saved_proof_index as usize).cloned())
                 .ok_or_else(|| CallError::Invalid(format!("saved_proof_index {saved_proof_index} is out of range")))?;

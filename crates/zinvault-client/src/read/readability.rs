@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::{FutureExt, StreamExt};
@@ -69,9 +68,6 @@ impl Client {
     }
 
     /// Returns whether an operator of the volume `volume_id` supplies the last segment of the file of `deal`.
-    ///
-    /// An earlier release may read that from another volume with the same file, if there is one. `source` then uses
-    /// earlier releases only if no other node has a copy, and a copy must also pass an audit.
     async fn has_copy(
         &self,
         source: &SegmentSource<&Self>,
@@ -87,29 +83,14 @@ impl Client {
             }
         };
         let volumes = self.lookup.find_deals(file_id, Some(reader.id)).await.volumes;
-        let has_other_deal = volumes.len() > 1
-            && self.lookup.find_deals(file_id, None).await.deals.iter().any(|it| it.volume_id != volume_id);
         let operator_ids = volumes.into_iter().filter(|it| it.volume_id == volume_id).flat_map(|it| it.operator_ids);
         let operator_ids = BTreeSet::from_iter(operator_ids);
         let nodes = self.light_client.resolve_operators(&operator_ids).await;
         source.add_holders(&nodes);
-        let ask_holders = async || {
-            let length = compute_segment_length(deal.size, count_segments(deal.size) - 1);
-            let reservation = self.reads.downlink.reserve(length).await;
-            let mut hedge = TransferHedge::new(&self.reads.timers, &reservation, std::iter::empty(), call_node);
-            hedge.add_holders(nodes.clone());
-            hedge.wait_for_response().await.inspect(|_| hedge.record_delivery(length as usize)).is_some()
-        };
-        if has_other_deal {
-            source.allows_fallback.store(false, Ordering::Relaxed);
-            if ask_holders().await {
-                return true;
-            }
-            source.allows_fallback.store(true, Ordering::Relaxed);
-            if !self.has_proven_copy(volume_id, deal, reader).boxed().await {
-                return false;
-            }
-        }
-        ask_holders().await
+        let length = compute_segment_length(deal.size, count_segments(deal.size) - 1);
+        let reservation = self.reads.downlink.reserve(length).await;
+        let mut hedge = TransferHedge::new(&self.reads.timers, &reservation, std::iter::empty(), call_node);
+        hedge.add_holders(nodes);
+        hedge.wait_for_response().await.inspect(|_| hedge.record_delivery(length as usize)).is_some()
     }
 }

@@ -14,7 +14,6 @@ use zinvault_ledger::ids::{AccountId, FileId, VolumeId};
 use zinvault_seal::content::{ContentError, Subtree, count_segments};
 use zinvault_seal::count_chunks;
 
-use crate::lookup::DealState;
 use crate::transport::{CallError, Node, Reservation, TransferHedge, sort_by_latency};
 use crate::wire::{
     DealAddress, DealSegmentRequest, ErrorCode, FilePart, LookupRequest, ReadRequest, ReadResponse,
@@ -71,8 +70,6 @@ pub(super) struct SegmentSource<C> {
     reader: Option<Arc<AccountKey>>,
     /// Set if the bytes must come from this deal.
     pub deal: Option<DealAddress>,
-    /// Whether a node of an earlier release may answer, although it cannot select `deal`.
-    pub allows_fallback: AtomicBool,
     /// Whether to send a [`ReadRequest`]. Cleared once the file is withheld, since only its owner may then read it.
     needs_expiry: AtomicBool,
     holders: Mutex<Vec<Arc<Node>>>,
@@ -107,7 +104,6 @@ impl<C: Deref<Target = Client> + Sync> SegmentSource<C> {
             file_id,
             reader,
             deal: None,
-            allows_fallback: true.into(),
             needs_expiry: false.into(),
             holders: Mutex::default(),
             is_recovering: false.into(),
@@ -153,14 +149,8 @@ impl<C: Deref<Target = Client> + Sync> SegmentSource<C> {
         let wait = if is_recovery { client.network().time_unit() } else { Duration::ZERO };
         if let Some(deal) = self.deal {
             let request = DealSegmentRequest { segment, deal, is_recovery };
-            match Box::pin(node.send_read_request(client, &request, reader, wait)).await {
-                // Earlier releases lack the route.
-                Err(CallError::Refused(refusal))
-                    if refusal.code == ErrorCode::NotFound && self.allows_fallback.load(Ordering::Relaxed) => {}
-                result => return result,
-            }
-        }
-        if is_recovery {
+            Box::pin(node.send_read_request(client, &request, reader, wait)).await
+        } else if is_recovery {
             let request = RecoverSegmentRequest(segment);
             Box::pin(node.send_read_request(client, &request, reader, wait)).await.map(SegmentResponse::Segment)
         } else {
@@ -336,7 +326,7 @@ impl<C: Deref<Target = Client> + Sync> SegmentSource<C> {
     /// Fails with `NotFound` if a complete look-up, which takes the word of several operators, finds no deal.
     async fn check_not_absent(&self) -> Result<(), ClientError> {
         let search = self.client.lookup.find_deals(self.file_id, None).await;
-        let has_deal = search.deals.iter().any(|deal| !matches!(deal.state, DealState::Voided));
+        let has_deal = !search.deals.is_empty();
         match search.into_error(self.file_id) {
             error @ ClientError::NotFound { .. } if !has_deal => Err(error),
             _ => Ok(()),

@@ -44,7 +44,6 @@ impl Client {
             current.omissions.push("the file has more deals than one look-up lists; select an account".into());
         }
         Box::pin(self.retry_volumes(file_id, account_id, &search.failed_volumes, &mut current)).await;
-        current.deals.retain(|deal| !matches!(deal.state, DealState::Voided));
         if current.deals.is_empty() {
             return Err(search.into_error(file_id));
         }

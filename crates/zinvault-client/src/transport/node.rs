@@ -136,11 +136,7 @@ impl Node {
 
     /// Asks whether the node would take an upload, on a connection that the upload can then use.
     pub async fn request_admission(&self, request: &wire::AdmissionRequest) -> Result<(), CallError> {
-        match self.send_pooled_request(&self.pools.uploads, request, READ_TIMEOUT).await {
-            // Earlier releases lack the route.
-            Err(CallError::Refused(refusal)) if refusal.code == ErrorCode::NotFound => Ok(()),
-            result => result,
-        }
+        self.send_pooled_request(&self.pools.uploads, request, READ_TIMEOUT).await
     }
 
     /// Asks how many bytes the node has of an interrupted upload, on a connection that the upload can then use.

@@ -372,13 +372,6 @@ impl Driver<'_> {
     /// Keeps `deals` for the next step, and describes them for the upload.
     fn store_deals(&mut self, deals: Vec<FoundDeal>) -> Vec<KnownDeal> {
         let now_ms = get_current_time_ms();
-        let duplicates = || deals.iter().filter(|deal| deal.entry.sequence >= self.request.min_sequence);
-        if !duplicates().any(|deal| deal.is_live(now_ms)) {
-            let voided_deals = duplicates().filter(|deal| matches!(deal.state, DealState::Voided));
-            if let Some(history) = self.client.find_deal_history(&self.request.account.id) {
-                voided_deals.for_each(|deal| history.record_refund(&deal.entry));
-            }
-        }
         // A deal of this upload always counts, so that a fast clock cannot cause a second payment.
         for deal in deals.iter().filter(|deal| !self.has_checked_funds && !has_most_of_term_left(&deal.entry, now_ms)) {
             self.min_reusable_sequence = self.min_reusable_sequence.max(deal.entry.sequence.saturating_add(1));

@@ -22,7 +22,7 @@ use super::funds::BalanceEstimates;
 use super::transfer::{Transfer, check_file_id, convert_read_error};
 use crate::chain::LightClient;
 use crate::transport::{CallError, Node, clock};
-use crate::wire::{ErrorCode, MAX_BUFFERED_FILE_SIZE, MAX_DEAL_OFFSET, UploadOrder, UploadOrderRequest};
+use crate::wire::{MAX_BUFFERED_FILE_SIZE, MAX_DEAL_OFFSET, UploadOrder, UploadOrderRequest};
 
 /// After this time an upload goes on with the order that the client has.
 const ORDER_TIMEOUT: Duration = Duration::from_secs(8);
@@ -132,8 +132,6 @@ impl Sender {
                 Ok(UploadOrder { tip_height, .. }) if tip_height < min_height => {
                     Err(CallError::Invalid(format!("tip_height is {tip_height}, expected at least {min_height}")))
                 }
-                // Earlier releases lack the route.
-                Err(CallError::Refused(refusal)) if refusal.code == ErrorCode::NotFound => Ok(UploadOrder::default()),
                 result => result,
             }
         };

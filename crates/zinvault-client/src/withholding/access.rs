@@ -10,7 +10,6 @@ use zinvault_ledger::ids::{AccountId, FileId};
 use zinvault_ledger::withholding::OrderStatus;
 
 use super::{OrderDocument, PublicStatus};
-use crate::lookup::DealState;
 use crate::time::get_current_time_ms;
 use crate::{AccountKey, Client, ClientError, FileReader};
 
@@ -137,8 +136,7 @@ impl Client {
         }
         let mut search = self.lookup.search_volumes(file_id, None, usize::MAX).await;
         let is_search_complete = search.index_error.is_none() && search.holder_error.is_none();
-        let deals = search.deals.iter().filter(|deal| !matches!(deal.state, DealState::Voided));
-        let account_ids = BTreeSet::from_iter(deals.map(|deal| deal.entry.account_id));
+        let account_ids = BTreeSet::from_iter(search.deals.iter().map(|deal| deal.entry.account_id));
         let find_order = async |id| Ok::<_, ClientError>((id, self.find_active_order(file_id, id).await?));
         let (mut public_ids, now_ms) = (Vec::new(), get_current_time_ms());
         for (account_id, order) in try_join_all(account_ids.into_iter().map(find_order)).await? {

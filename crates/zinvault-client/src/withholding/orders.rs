@@ -7,11 +7,9 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use tokio::time::Instant;
-use zinvault_ledger::Hash;
 use zinvault_ledger::certificate::BlockRef;
 use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::{AccountId, FileId, Height};
-use zinvault_ledger::rules::Rules;
 use zinvault_ledger::withholding::{OrderScope, OrderStatus};
 
 use super::lease::{OrderLease, PublicStatus, WithheldSetProof};
@@ -19,7 +17,7 @@ use crate::ClientError;
 use crate::chain::{LightClient, MAX_STATE_LAG_BLOCKS, list_distinct_keys, send_results};
 use crate::time::get_current_time_ms;
 use crate::transport::{Batcher, CallError, Hedge, Node};
-use crate::wire::{ErrorCode, OrdersRequest, StateRequest};
+use crate::wire::OrdersRequest;
 
 /// The nearest nodes that are asked first.
 const NEAREST_NODE_COUNT: usize = 2;
@@ -202,32 +200,19 @@ impl OrderSource {
     ) -> Result<Option<Vec<OrderStatus>>, CallError> {
         let request_time = Instant::now();
         let request = OrdersRequest { known_anchor_hash: known_block.hash, scopes: scopes.to_vec() };
-        let (anchor, proof) = match node.send_request(&request).await {
-            Ok((anchor, proof)) => (anchor, Some(proof)),
-            Err(CallError::Refused(refusal)) if refusal.code == ErrorCode::NotFound => {
-                let request = StateRequest { known_anchor_hash: known_block.hash, ..Default::default() };
-                (node.send_request(&request).await?.anchor, None)
-            }
-            Err(error) => return Err(error),
-        };
+        let (anchor, proof) = node.send_request(&request).await?;
         let header = self.light_client.verify_state_anchor(node, &anchor, known_block).await?;
         if header.height < min_height {
             return Ok(None);
         }
-        let statuses = match &proof {
-            Some(proof) => proof.verify(&header.state_root, scopes).map_err(CallError::from_invalid)?,
-            None if Rules::for_version(header.protocol_version).has_withholding => {
-                return Err(CallError::from_invalid("the proof of the orders is missing"));
-            }
-            None => vec![OrderStatus::default(); scopes.len()],
-        };
-        let root = proof.as_ref().map_or(Hash::ZERO, |proof| proof.get_withheld_root());
+        let statuses = proof.verify(&header.state_root, scopes).map_err(CallError::from_invalid)?;
+        let root = proof.get_withheld_root();
         let public_scopes = scopes.iter().zip(&statuses).filter(|(_, status)| !status.has_withheld_deals);
         let public_file_ids = public_scopes.map(|(scope, _)| scope.file_id);
         self.lease
             .write()
             .record_proof(WithheldSetProof { request_time, height: header.height, root }, public_file_ids);
-        if proof.is_none_or(|proof| !proof.has_orders()) {
+        if !proof.has_orders() {
             self.min_order_height.fetch_max(header.height + 1, Ordering::Relaxed);
         }
         Ok(Some(scopes.iter().zip(statuses).map(|(scope, it)| self.merge_status(*scope, header.height, it)).collect()))

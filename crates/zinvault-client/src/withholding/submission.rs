@@ -3,7 +3,6 @@
 use zinvault_ledger::batch::Batch;
 use zinvault_ledger::ids::FileId;
 use zinvault_ledger::records::KeyedSignature;
-use zinvault_ledger::rules::Rules;
 use zinvault_ledger::withholding::{
     Order, OrderKind, OrderScope, RecordedOrder, WithholdingBatch, WithholdingRecord, compute_next_sequence,
     strip_repetition,
@@ -47,7 +46,7 @@ impl Client {
             return Err(build_refusal(message));
         }
         loop {
-            orders = if orders.is_empty() && self.fetch_order_rules().await?.cancels_pending_records {
+            orders = if orders.is_empty() {
                 self.finalize_first_sequence(account, &order).await?
             } else {
                 order.sequence = compute_next_sequence(&orders);
@@ -76,14 +75,6 @@ impl Client {
 
     fn sign_order(&self, account: &AccountKey, order: Order) -> Batch {
         WithholdingRecord::Order(order).sign_batch(&self.network().id(), &[&account.keyring])
-    }
-
-    /// Fails if the network's protocol version has no withholding.
-    async fn fetch_order_rules(&self) -> Result<&'static Rules, ClientError> {
-        let version = self.light_client.fetch_state_version().await?;
-        Some(Rules::for_version(version)).filter(|rules| rules.has_withholding).ok_or_else(|| {
-            build_refusal(format!("the network runs protocol version {version}, which has no withholding"))
-        })
     }
 
     async fn wait_until_order_is_enforced(&self) {
@@ -124,12 +115,8 @@ impl Client {
         batch: Batch,
         mut orders: Vec<RecordedOrder>,
     ) -> Result<Vec<RecordedOrder>, ClientError> {
-        let rules = self.fetch_order_rules().await?;
         batch.clone().verify(&self.network().id()).map_err(build_refusal)?;
-        let is_applicable = |orders: &[RecordedOrder]| {
-            let is_repetition = order.kind == orders.last().map_or(OrderKind::Reinstate, |last| last.order.kind);
-            order.sequence == compute_next_sequence(orders) && (!is_repetition || rules.cancels_pending_records)
-        };
+        let is_applicable = |orders: &[RecordedOrder]| order.sequence == compute_next_sequence(orders);
         if !is_applicable(&orders) {
             self.wait_for_pending_records().await?;
             orders = self.fetch_scope_orders(order).await?;

@@ -25,8 +25,6 @@ use zinvault_ledger::voters::{get_handover_height, get_set_id};
 use zinvault_ledger::withholding::OrderScope;
 use zinvault_seal::merkle::MerkleTree;
 
-use super::sealed_copy::SealedCopy;
-
 const CONFIRMATION_DEPTH: u64 = 6;
 const EPOCH_LENGTH: u64 = 24;
 /// Far shorter than a real ledger's, so that a client which skips the look-up pays twice.
@@ -42,7 +40,6 @@ pub struct Chain {
     /// Gives new blocks this protocol version, and a state in which volume 0 has the deals.
     pub state_version: Option<u8>,
     /// The copies that volume 0 has in that state.
-    pub sealed_copies: Vec<SealedCopy>,
     /// Gives volume 0 a parity group in that state. The operator with this index holds the second shard.
     pub shard_holder_index: Option<usize>,
     /// The state of every block, if the genesis document has accounts.
@@ -73,7 +70,6 @@ impl Chain {
             key_states: HashMap::new(),
             term_ms: 3_600_000,
             state_version: None,
-            sealed_copies: Vec::new(),
             shard_holder_index: None,
             fixed_state: (!genesis.accounts.is_empty()).then(|| State::from_genesis(genesis).unwrap()),
             founder_keyrings: (0..genesis.founders.len()).map(|index| make_keyring(0, index)).collect(),
@@ -147,9 +143,6 @@ impl Chain {
         let prefixes = self.saved_by_deal_height.values().map(|saved| saved.prefix);
         volume.prefix = prefixes.max_by_key(|prefix| prefix.deal_count).unwrap_or(volume.prefix);
         volume.saved_prefix = volume.prefix;
-        for (replica, copy) in volume.replicas.iter_mut().zip(&self.sealed_copies) {
-            (replica.operator_id, replica.version) = (copy.operator_id, copy.version);
-        }
         if let Some(operator_index) = self.shard_holder_index {
             let (group_id, mut shard) = (1_000, volume.clone());
             shard.id = group_id + 1;

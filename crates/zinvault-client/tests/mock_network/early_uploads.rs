@@ -38,9 +38,9 @@ fn check_route(is_enabled: &AtomicBool) -> Result<(), WireError> {
 }
 
 async fn get_order(network: Arc<MockNetwork>, _: UploadOrderRequest) -> Result<UploadOrder, WireError> {
-    check_route(&network.early_uploads.has_order)?;
     let entry_holder_id = network.genesis.founders[0].compute_id();
-    let volumes = vec![UploadVolume { volume_id: 0, entry_holder_id, is_bulk: false, role: VolumeRole::Active }];
+    let volume = UploadVolume { volume_id: 0, entry_holder_id, is_bulk: false, role: VolumeRole::Active };
+    let volumes = Vec::from_iter(network.early_uploads.has_order.load(Ordering::SeqCst).then_some(volume));
     Ok(UploadOrder { tip_height: network.chain.lock().get_tip().height, round_trip_ms: 50, volumes })
 }
 

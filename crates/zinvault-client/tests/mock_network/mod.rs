@@ -6,7 +6,6 @@ mod chain;
 mod early_uploads;
 mod full_size;
 mod operator;
-mod sealed_copy;
 mod subscriptions;
 
 use std::sync::Arc;
@@ -109,7 +108,6 @@ impl MockNetwork {
         });
         for (index, listener) in listeners.into_iter().enumerate() {
             let router = operator::build_router(network.clone(), index);
-            let router = router.merge(sealed_copy::build_router(network.clone(), index));
             let router = router.merge(subscriptions::build_router(network.clone(), index));
             let router = router.merge(early_uploads::build_router(network.clone()));
             let router = router.merge(full_size::build_router(network.clone()));

@@ -66,9 +66,7 @@ pub enum Behavior {
     RefusesUploads,
     /// Fills the list of a file's volumes with others, so that only the second page has the real one.
     ListsManyVolumes,
-    /// Reports every deal in volume 1 too.
-    ListsSecondDeal,
-    /// Unlike all others, has the route that selects a deal. It cannot read that deal's first segment.
+    /// Cannot read the first segment of a selected deal, although another deal has the same bytes.
     SelectsDamagedDeal,
     /// Also lists a volume whose holders are unknown.
     ListsUnreachableVolume,
@@ -100,7 +98,6 @@ impl Operator {
             Behavior::ListsUnreachableVolume => {
                 vec![VolumeLocation { volume_id: 1, operator_ids: Vec::new() }, location]
             }
-            Behavior::ListsSecondDeal => vec![VolumeLocation { volume_id: 1, ..location.clone() }, location],
             _ => vec![location],
         }
     }
@@ -111,6 +108,7 @@ pub fn build_router(network: Arc<MockNetwork>, index: usize) -> Router {
     Router::new()
         .route(UPLOAD_PATH, post(accept_upload).layer(DefaultBodyLimit::disable()))
         .route(STATUS_PATH, get(get_report))
+        .route_request(async |_: Operator, _: zinvault_client::wire::AdmissionRequest| Ok(()))
         .route_request(get_tip)
         .route_request(get_events)
         .route_request(get_state)
@@ -262,7 +260,6 @@ async fn get_deals(operator: Operator, request: DealsRequest) -> Result<DealsRes
     let is_stale = request.min_height < operator.network.chain.lock().get_finalized_height();
     for (query, deals) in request.queries.iter().zip(response.results.iter_mut().flatten()) {
         match (operator.get_behavior(), deals.first_mut()) {
-            (Behavior::ListsSecondDeal, _) => {}
             _ if query.volume_id != 0 => deals.clear(),
             (Behavior::LagsBehindFinality, Some(StoredDeal::Saved { proof, .. })) if is_stale => {
                 *deals = vec![StoredDeal::Pending(proof.entry)];
@@ -341,8 +338,7 @@ fn build_part(operator: &Operator, request: ReadRequest) -> SegmentResponse {
 async fn get_deal_segment(operator: Operator, request: DealSegmentRequest) -> Result<SegmentResponse, WireError> {
     match (operator.get_behavior(), request.segment.segment_index) {
         (Behavior::SelectsDamagedDeal, 0) => Err(WireError::new(ErrorCode::Unavailable, "mock damage")),
-        (Behavior::SelectsDamagedDeal, _) => get_segment(operator, request.segment).await,
-        _ => Err(WireError::new(ErrorCode::NotFound, "the mock lacks the route")),
+        _ => get_segment(operator, request.segment).await,
     }
 }
 

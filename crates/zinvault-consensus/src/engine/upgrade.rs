@@ -7,7 +7,7 @@ use serde::Serialize;
 use zinvault_ledger::activation::{Activation, Readiness, compute_activation_weight};
 use zinvault_ledger::crypto::{PublicKey, verify_signatures};
 use zinvault_ledger::records::{Signable, Signed};
-use zinvault_ledger::version::{PROTOCOL_VERSION, ProtocolVersion, UnsupportedVersion};
+use zinvault_ledger::version::{ProtocolVersion, UnsupportedVersion, is_latest, is_live};
 
 use super::Engine;
 use super::pending::PendingBlock;
@@ -86,7 +86,7 @@ impl<B: Backend> Engine<B> {
         let notice_ms = self.chain.config.upgrade_notice_ms.unwrap_or(self.chain.parameters().notice_ms);
         let readiness = Readiness { version, not_before_ms: self.chain.clock.get_unix_ms().saturating_add(notice_ms) };
         for keyring in &self.chain.config.keyrings {
-            if version <= PROTOCOL_VERSION && self.is_voter_key(&keyring.public_key()) {
+            if is_live(version) && self.is_voter_key(&keyring.public_key()) {
                 let sign_statement = || (readiness.sign(self.chain.network_id(), keyring), None);
                 let (signed, _) = statements.entry(keyring.public_key()).or_insert_with(sign_statement);
                 self.actions.push_back(Action::Publish(Message::Readiness(signed.clone())));
@@ -131,7 +131,7 @@ impl<B: Backend> Engine<B> {
     /// Returns the proof with which the tip's child starts the next version, if the node has one.
     pub(super) fn build_activation(&self) -> Option<Arc<Activation>> {
         let state = self.tip_node().state();
-        if state.protocol_version() == PROTOCOL_VERSION || !state.is_handover() {
+        if is_latest(state.protocol_version()) || !state.is_handover() {
             return None;
         }
         let known =
@@ -166,7 +166,7 @@ impl<B: Backend> Engine<B> {
             ready_weight += weight;
             not_before_ms = not_before_ms.or((ready_weight >= required_weight).then_some(readiness.not_before_ms));
         }
-        let is_supported = version <= PROTOCOL_VERSION;
+        let is_supported = is_live(version);
         (ready_weight > 0).then_some(UpgradeStatus {
             version,
             is_supported,

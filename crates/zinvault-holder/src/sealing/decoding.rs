@@ -30,8 +30,7 @@ pub(super) fn rank_decoding(volume: &Volume, operator_id: &OperatorId) -> impl O
 /// Lists the operators that decode stripes of `volume` for its replacement `operator_id`. They hold other volumes of
 /// its parity group, so they fetch fewer inputs and may read withheld chunks.
 pub fn list_decoding_peers(state: &State, volume: &Volume, operator_id: &OperatorId) -> Vec<OperatorId> {
-    let coverage =
-        volume.parity.coverage.filter(|_| state.rules().shares_decoding && volume.needs_sealing_by(operator_id));
+    let coverage = volume.parity.coverage.filter(|_| volume.needs_sealing_by(operator_id));
     let group_volumes = coverage.into_iter().flat_map(|coverage| state.list_group_volumes(coverage.group_id));
     let holders = group_volumes.flat_map(Volume::holders).filter(|holder| holder.status == ReplicaStatus::Active);
     let mut peer_ids = Vec::from_iter(BTreeSet::from_iter(holders.map(|holder| holder.operator_id)));

@@ -1,10 +1,8 @@
 //! Which records version 1 has.
 
 use crate::batch::Batch;
-use crate::chunk_proof::ReplicaVersion;
 use crate::outcome::Outcome;
-use crate::records::{AccountAction, BadChunkReport, OperatorAction};
-use crate::version::ProtocolVersion;
+use crate::records::{AccountAction, OperatorAction};
 
 impl Batch {
     /// A variant that is not listed here is later than version 1.
@@ -45,13 +43,6 @@ impl Batch {
             }
             _ => false,
         }
-    }
-}
-
-impl OperatorAction {
-    /// Returns the action that submits `report` about `version` under `protocol_version`.
-    pub fn from_fraud(protocol_version: ProtocolVersion, version: ReplicaVersion, report: Box<BadChunkReport>) -> Self {
-        if protocol_version == 1 { Self::ReportBadChunk(report) } else { Self::ReportFraud { version, report } }
     }
 }
 

@@ -170,7 +170,10 @@ fn replaced_root_stays_open_to_a_fraud_proof() {
 
         let proof = chain.holdings.prove_chunk(volume_id, &version, 4);
         let report = BadChunkReport { volume_id, holder_id, replica_root: version.replica_root, proof, plaintext };
-        let action = OperatorAction::from_fraud(chain.state.protocol_version(), version, report.into());
+        let action = match chain.state.protocol_version() {
+            1 => OperatorAction::ReportBadChunk(report.into()),
+            _ => OperatorAction::ReportFraud { version, report: report.into() },
+        };
         chain.run_block(vec![chain.sign_operator_action(reporter_id, action)]);
         get_operator(chain, holder_id).is_expelled
     });

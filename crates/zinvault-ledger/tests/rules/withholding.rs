@@ -168,7 +168,7 @@ impl Fixture {
     }
 
     fn sign_answer(&self, obligation: &Obligation, public_part: AuditAnswer) -> VerifiedBatch {
-        if !self.chain.state.rules().audits_withheld_chunks {
+        if self.chain.state.protocol_version() < 4 {
             return self.chain.sign_operator_action(self.holder_id, OperatorAction::AnswerAudit(public_part));
         }
         self.sign_confirmed_answer(self.add_confirmations(obligation, public_part, &self.list_confirmer_ids()))

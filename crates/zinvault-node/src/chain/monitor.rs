@@ -132,8 +132,8 @@ fn log_changes(previous: &ChainView, view: &ChainView) {
 }
 
 fn log_upgrade(previous: &ChainView, view: &ChainView) {
-    let version = view.finalized.state.protocol_version();
-    if version != previous.finalized.state.protocol_version() {
+    if view.finalized.state.is_upgraded_since(&previous.finalized.state) {
+        let version = view.finalized.state.protocol_version();
         tracing::info!(version, "the network has changed its protocol version");
     }
     let Some(upgrade) = view.upgrade.filter(|_| view.upgrade != previous.upgrade) else { return };

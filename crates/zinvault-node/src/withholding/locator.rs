@@ -95,8 +95,7 @@ impl Locator {
         let is_complete = catalog.is_complete_for(&indexed);
         let last_search = self.last_search.as_ref().filter(|(.., was_complete)| *was_complete || !is_complete);
         // An upgrade can extend the existing orders to more deals.
-        let last_tip =
-            last_search.map(|(state, ..)| state).filter(|it| it.protocol_version() == tip.protocol_version());
+        let last_tip = last_search.map(|(state, ..)| state).filter(|it| !tip.is_upgraded_since(it));
         for file_id in tip.list_ordered_files(last_tip) {
             self.pending_ids.extend(catalog.index.look_up(&file_id)?.iter().map(|entry| entry.volume_id));
         }

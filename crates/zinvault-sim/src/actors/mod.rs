@@ -11,4 +11,4 @@ pub(crate) use self::clients::{LAST_FILER_WINDOW_MS, build_deal};
 pub use self::faults::{Fault, RandomFaults, has_spare_weight};
 pub use self::owners::{MembershipChange, Owners};
 pub use self::reorgs::ForcedReorgs;
-pub use self::upgrades::{OLD_VERSION, RollingUpgrade};
+pub use self::upgrades::RollingUpgrade;

@@ -2,13 +2,11 @@
 
 use rand::Rng;
 use zinvault_consensus::{Action, Message, Response};
-use zinvault_ledger::version::{PROTOCOL_VERSION, ProtocolVersion};
+use zinvault_ledger::header::Header;
+use zinvault_ledger::version::{MIN_LIVE_VERSION, is_latest};
 
 use crate::simulation::Actor;
 use crate::world::{NodeIndex, World};
-
-/// The last protocol version of the binary that is replaced.
-pub const OLD_VERSION: ProtocolVersion = PROTOCOL_VERSION - 1;
 
 /// Restarts each node with the new binary. Until then it neither sends nor decodes anything of a later version.
 pub struct RollingUpgrade {
@@ -17,16 +15,13 @@ pub struct RollingUpgrade {
 }
 
 fn is_known_to_old_release(message: &Message) -> bool {
+    let is_old = |header: &Header| !is_latest(header.protocol_version);
     match message {
-        Message::Batch(batch) => batch.is_in_version(OLD_VERSION),
-        Message::Candidate { block, .. } | Message::Block { block, .. } => {
-            block.header().protocol_version <= OLD_VERSION
-        }
+        Message::Batch(batch) => batch.is_in_version(MIN_LIVE_VERSION),
+        Message::Candidate { block, .. } | Message::Block { block, .. } => is_old(block.header()),
         Message::Response { response, .. } => match response.as_ref() {
-            Response::FinalBlocks(blocks) => {
-                blocks.iter().all(|it| it.stored.block.header().protocol_version <= OLD_VERSION)
-            }
-            Response::FinalityProof(proof) => proof.header.protocol_version <= OLD_VERSION,
+            Response::FinalBlocks(blocks) => blocks.iter().all(|it| is_old(it.stored.block.header())),
+            Response::FinalityProof(proof) => is_old(&proof.header),
             _ => true,
         },
         _ => true,

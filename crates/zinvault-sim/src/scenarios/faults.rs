@@ -3,12 +3,10 @@
 use rand::seq::{IndexedRandom, index::sample};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use zinvault_ledger::version::PROTOCOL_VERSION;
+use zinvault_ledger::version::{MIN_LIVE_VERSION, PROTOCOL_VERSION, is_latest};
 
 use super::{ScenarioOptions, start_under_load};
-use crate::actors::{
-    Fault, Load, MembershipChange, OLD_VERSION, Owners, RandomFaults, RollingUpgrade, has_spare_weight,
-};
+use crate::actors::{Fault, Load, MembershipChange, Owners, RandomFaults, RollingUpgrade, has_spare_weight};
 use crate::adversaries::TicketForger;
 use crate::baseline::{Conditions, run_baseline};
 use crate::checks::{REPAIR_DEADLINE_MS, check_exits, check_minimal_quorum, check_recovery};
@@ -104,7 +102,7 @@ pub(super) fn run_random_faults(seed: u64, options: &ScenarioOptions) -> Metrics
 /// that most seeds activate it among them.
 pub(super) fn run_upgrade(seed: u64, options: &ScenarioOptions) -> Metrics {
     let options = ScenarioOptions {
-        protocol_version: Some(OLD_VERSION),
+        protocol_version: Some(MIN_LIVE_VERSION),
         blocks: options.blocks.or(Some(180)),
         ..options.clone()
     };
@@ -126,7 +124,7 @@ pub(super) fn run_upgrade(seed: u64, options: &ScenarioOptions) -> Metrics {
 }
 
 fn is_upgraded(world: &World) -> bool {
-    world.final_state.protocol_version() != OLD_VERSION
+    is_latest(world.final_state.protocol_version())
 }
 
 /// Checks that the new version starts within the deadline, and within two handovers of the end of its notice.

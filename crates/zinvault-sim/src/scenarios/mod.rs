@@ -16,13 +16,12 @@ use zinvault_links::LinkModel;
 
 pub use self::latency::Condition;
 use self::mass_failure::Hindrance;
-use crate::actors::OLD_VERSION;
 use crate::actors::{Clients, Load};
 use crate::adversaries::HolderStrategy;
 use crate::config::WorldConfig;
 use crate::report::Metrics;
 use crate::simulation::Simulation;
-use zinvault_ledger::version::PROTOCOL_VERSION;
+use zinvault_ledger::version::{MIN_LIVE_VERSION, PROTOCOL_VERSION};
 
 /// The uploads a minute at a filing deadline.
 const PEAK_UPLOADS_PER_MINUTE: u64 = 20_000;
@@ -114,7 +113,7 @@ pub struct ScenarioOptions {
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=1 << 24))]
     pub file_bytes: Option<u32>,
     /// Rules with which the network starts [default: the latest]
-    #[arg(long, value_parser = clap::value_parser!(u8).range(i64::from(OLD_VERSION)..=i64::from(PROTOCOL_VERSION)))]
+    #[arg(long, value_parser = clap::value_parser!(u8).range(i64::from(MIN_LIVE_VERSION)..=i64::from(PROTOCOL_VERSION)))]
     pub protocol_version: Option<u8>,
     /// The attacker's share of the weight, above 0 and below 1
     #[arg(long, value_parser = parse_share)]

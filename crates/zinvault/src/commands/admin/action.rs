@@ -9,7 +9,7 @@ use zinvault_ledger::ids::{AccountId, Credits, OperatorId};
 use zinvault_ledger::operator::{Membership, Operator};
 use zinvault_ledger::proposal::{ParameterStatus, ProposalId};
 use zinvault_ledger::records::AccountAction;
-use zinvault_ledger::state::{TransferCursor, TransferKind};
+use zinvault_ledger::state::TransferKind;
 
 use super::ConfigArguments;
 use super::unlisted_withdrawal::UnlistedWithdrawal;
@@ -54,9 +54,6 @@ pub fn submit_built_action(
                 };
                 is_applied = unlisted.is_applied(client, *amount, entry.nonce).await?
                     || already_applied && unlisted.is_in_recent_blocks(client, *amount, entry.nonce).await?;
-                if !is_applied && client.fetch_transfer_page(TransferCursor::Network(u64::MAX)).await?.is_none() {
-                    unlisted.start_attempt(client, *amount, entry.nonce)?;
-                }
             }
             // A killed command's pending record could revert the effect.
             let is_reversible = !matches!(action, AccountAction::Withdraw { .. } | AccountAction::ExitOperator { .. });
@@ -140,11 +137,7 @@ async fn check_action(client: &Client, key: &AccountKey, entry: &Account, action
     }
     let compute_bond = |capacity_bytes| client.network().parameters().compute_bond(capacity_bytes);
     let required: Credits = match (action, fetch_own_operator(client, key.id, action).await?) {
-        (AccountAction::RotateOperatorKeys { .. }, Some(operator))
-            if operator.may_rotate_keys(client.fetch_parameters().await?.parameters.rules()) =>
-        {
-            0
-        }
+        (AccountAction::RotateOperatorKeys { .. }, Some(operator)) if operator.membership == Membership::Draining => 0,
         (_, Some(operator)) if operator.membership != Membership::Active => {
             bail!(BatchError::OperatorLeaving { operator_id: operator.id })
         }

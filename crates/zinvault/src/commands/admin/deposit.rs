@@ -121,7 +121,7 @@ async fn describe_earlier_credit(client: &Client, deposit: &Deposit) -> Result<O
 /// Returns whether the ledger's list of deposits, which starts with protocol version 2, reaches back to `sequence`.
 async fn is_listed(client: &Client, sequence: u64) -> Result<bool> {
     let mut index = 0;
-    while let Some((_, page)) = client.fetch_transfer_page(TransferCursor::Network(index)).await?
+    while let (_, page) = client.fetch_transfer_page(TransferCursor::Network(index)).await?
         && let Some(last) = page.last()
     {
         for transfer in &page {
@@ -134,7 +134,7 @@ async fn is_listed(client: &Client, sequence: u64) -> Result<bool> {
     Ok(false)
 }
 
-/// Refuses an account's id or later key. The ledger does so too, but only from version 2 on.
+/// Refuses an account's id or later key, with a more specific message than the ledger's.
 async fn check_recipient(client: &Client, key: PublicKey) -> Result<()> {
     if client.get_account_entry(AccountId::from_first_key(&key)).await?.is_some() {
         return Ok(());
@@ -153,7 +153,7 @@ async fn is_credited(client: &Client, Deposit { sequence, first_key, amount, ref
     let Some(account) = client.get_account_entry(account_id).await? else { return Ok(false) };
     Ok(match client.list_transfers(account_id).await?.into_iter().find(|transfer| transfer.kind == kind) {
         Some(transfer) => transfer.amount == *amount && transfer.reference == *reference,
-        // Version 1 lists no transfers.
+        // The ledger does not list a deposit of protocol version 1.
         None if account.last_transfer_index.is_none() => account.last_deposit_sequence >= Some(*sequence),
         None => account.last_deposit_sequence == Some(*sequence),
     })

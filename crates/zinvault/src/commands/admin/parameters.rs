@@ -99,10 +99,6 @@ fn settle_pending_approval(Voter { operator_id, config }: &Voter, proposal_id: P
 fn check_vote(Voter { operator_id, config }: &Voter, changes: &ParameterChanges, is_approval: bool) -> Result<()> {
     run_async(config.run_with_client(async |client, config| {
         let (status, account_id) = (client.fetch_parameters().await?, AccountKey::from_config(config)?.id);
-        ensure!(
-            status.parameters.protocol_version() > 1,
-            "the network runs protocol version 1, which has no proposals"
-        );
         let changed = changes.apply_to(&status.parameters)?;
         let operator = client.get_operator(*operator_id).await?;
         let operator = operator.with_context(|| format!("operator {operator_id} is not on the ledger"))?;

@@ -1,9 +1,8 @@
 //! `zinvault treasury`. Every listed line is proven against a final block.
 
-use anyhow::{Context, Result};
-use zinvault_client::Client;
+use anyhow::Result;
 use zinvault_client::time::format_timestamp;
-use zinvault_ledger::state::{Transfer, TransferCounters, TransferCursor, TransferIndex, TransferKind};
+use zinvault_ledger::state::{Transfer, TransferCursor, TransferIndex, TransferKind};
 use zinvault_ledger::withholding::{Order, OrderKind, WithholdingRecord};
 
 use super::ConfigArguments;
@@ -60,7 +59,7 @@ pub fn run(command: Command, output: Output) -> Result<()> {
             }))
         }
         Command::Status(config) => run_async(config.run_with_client(async |client, _| {
-            let (counters, _) = fetch_page(client, TransferIndex::MAX).await?;
+            let (counters, _) = client.fetch_transfer_page(TransferCursor::Network(TransferIndex::MAX)).await?;
             output.print_result(
                 &counters,
                 format_args!("The next deposit has --sequence {}.", counters.next_deposit_sequence),
@@ -70,7 +69,7 @@ pub fn run(command: Command, output: Output) -> Result<()> {
             run_async(arguments.config.run_with_client(async |client, _| {
                 let mut next_index = Some(arguments.from_index);
                 while let Some(index) = next_index {
-                    let (_, page) = fetch_page(client, index).await?;
+                    let (_, page) = client.fetch_transfer_page(TransferCursor::Network(index)).await?;
                     let mut selected =
                         page.iter().filter(|it| (it.kind == TransferKind::Withdrawal) == lists_withdrawals);
                     selected.try_for_each(|transfer| print_transfer(transfer, output))?;
@@ -89,11 +88,6 @@ fn sign_order(kind: OrderKind, arguments: OrderSignArguments, output: Output) ->
     let order = Order { kind, file_id, account_id: None, sequence, reason };
     order.validate_format()?;
     signer.write_signature(order.clone(), WithholdingRecord::Order(order), output)
-}
-
-async fn fetch_page(client: &Client, index: TransferIndex) -> Result<(TransferCounters, Vec<Transfer>)> {
-    let page = client.fetch_transfer_page(TransferCursor::Network(index)).await?;
-    page.context("the network still runs protocol version 1, which keeps no list of deposits and withdrawals")
 }
 
 fn print_transfer(transfer: &Transfer, output: Output) -> Result<()> {

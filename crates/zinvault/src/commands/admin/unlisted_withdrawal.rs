@@ -1,4 +1,4 @@
-//! Remembers withdrawals under protocol version 1, whose ledger keeps no reference and would pay one twice.
+//! Finds a withdrawal that was paid under protocol version 1. The ledger lacks its reference, and would pay it again.
 
 use std::path::{Path, PathBuf};
 
@@ -69,12 +69,6 @@ impl UnlistedWithdrawal {
             return self.is_applied(client, amount, nonce).await;
         }
         Ok(false)
-    }
-
-    /// Records that a record with `nonce` is about to be submitted.
-    pub fn start_attempt(&mut self, client: &Client, amount: Credits, nonce: u64) -> Result<()> {
-        let first_height = client.get_chain_position().finalized_height.saturating_sub(1);
-        self.store_attempt(Attempt { amount, nonce, first_height, is_applied: false })
     }
 
     fn store_attempt(&mut self, attempt: Attempt) -> Result<()> {
