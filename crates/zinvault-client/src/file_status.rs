@@ -162,15 +162,20 @@ impl Client {
         let access = Box::pin(self.check_read_access(deal.entry.file_id, None));
         let (volume, access) = tokio::join!(self.state.volumes.run_query(deal.volume_id), access);
         let (volume, is_withheld) = (volume?, access.is_err_and(|error| error.is_withheld()));
+        let availability = Box::pin(async {
+            match deal.receipt {
+                None => None,
+                Some(_) if deal.entry.expires_at_ms <= get_current_time_ms() => Some(Availability::Expired),
+                Some(_) if is_withheld => Some(Availability::Withheld),
+                Some(_) if self.probe_segments(&deal.entry, volume.as_ref()).await => Some(Availability::Available),
+                Some(_) => Some(Availability::Unreachable),
+            }
+        });
+        let current_volume = volume.clone().map(|it| Box::pin(self.light_client.exclude_suspended_copies(it)));
+        let (availability, volume) = tokio::join!(availability, futures::future::OptionFuture::from(current_volume));
+        let volume = volume.transpose()?;
         let copy_ids =
             volume.iter().flat_map(|it| it.list_file_copy_ids(deal.entry.first_chunk..deal.entry.end_chunk()));
-        let availability = match deal.receipt {
-            None => None,
-            Some(_) if deal.entry.expires_at_ms <= get_current_time_ms() => Some(Availability::Expired),
-            Some(_) if is_withheld => Some(Availability::Withheld),
-            Some(_) if self.probe_segments(&deal.entry, volume.as_ref()).await => Some(Availability::Available),
-            Some(_) => Some(Availability::Unreachable),
-        };
         let standbys = volume.iter().flat_map(|volume| volume.list_checked_standbys(deal.entry.end_chunk()));
         let protection =
             match volume.as_ref().filter(|_| deal.receipt.is_some()).and_then(|volume| volume.find_protection()) {

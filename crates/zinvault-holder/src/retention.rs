@@ -61,7 +61,10 @@ impl ReplicaRetention<'_> {
     pub fn may_remove_replica(&self) -> bool {
         let is_dispensable = |state: &State| {
             state.get_volume(self.volume_id).is_none_or(|volume| {
-                volume.find_recorded_version(self.operator_id).is_none() && volume.count_good_copies() == REPLICA_COUNT
+                let is_suspended = |id| state.get_operator(id).is_none_or(|it| it.has_suspended_copies());
+                volume.find_recorded_version(self.operator_id).is_none()
+                    && volume.count_good_copies() == REPLICA_COUNT
+                    && !volume.holders().iter().any(|holder| is_suspended(&holder.operator_id))
             })
         };
         self.is_settled() && is_dispensable(self.finalized) && is_dispensable(self.tip)

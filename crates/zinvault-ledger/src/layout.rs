@@ -165,6 +165,7 @@ define_layouts! {
             deposit_count, transfers, supply, producer_pool, lost_operator_ids
         }
         lacks {
+            deferred_work: Default::default(),
             withholdings: Default::default(),
             queue_cursors: Default::default(),
             volume_queue: Default::default(),
@@ -172,6 +173,7 @@ define_layouts! {
         }
         version4 adds { expiry_lag_ms }
         version5 adds {
+            deferred_work,
         }
     }
 
@@ -216,11 +218,13 @@ define_layouts! {
             demand_close_height, stalled_repair_count
         }
         lacks {
+            suspension_ms: 0,
             disruption_refill_ms: 0,
             long_term_estimate: Default::default(),
         }
         version4 adds { long_term_estimate }
         version5 adds {
+            suspension_ms,
         }
     }
 
@@ -362,6 +366,7 @@ define_unchanged! {
     crate::parameters::Parameters,
     crate::proposal::Proposal,
     crate::state::Clock,
+    crate::state::DeferredWork,
     crate::pace::LinkDelays,
     crate::parity::FormingGroups,
     crate::parity::VolumeParity,

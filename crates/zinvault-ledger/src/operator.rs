@@ -190,6 +190,9 @@ pub struct Operator {
     pub has_founder_weight: bool,
     /// Set when the operator misses a deadline in silence, and cleared by `OperatorAction::Resume`.
     pub is_suspended: bool,
+    /// The ledger time at which `is_suspended` was last set, or 0 if that was under protocol version 4.
+    #[borsh(skip)]
+    pub suspension_ms: u64,
     pub is_disk_full: bool,
     /// Set by proven fraud. None of the operator's copies counts again.
     pub is_expelled: bool,
@@ -257,6 +260,7 @@ impl Operator {
             usage: Usage::default(),
             has_founder_weight: false,
             is_suspended: false,
+            suspension_ms: 0,
             is_disk_full: false,
             is_expelled: false,
             status_height: 0,
@@ -298,6 +302,11 @@ impl Operator {
     /// Returns whether the ledger waits for the operator's `OperatorAction::Resume`.
     pub fn must_resume(&self) -> bool {
         !self.is_expelled && (self.is_suspended || self.find_open_heartbeat_request().is_some())
+    }
+
+    /// Returns whether none of the operator's copies counts, whatever their volumes state before its sweep.
+    pub fn has_suspended_copies(&self) -> bool {
+        self.is_suspended || self.is_expelled
     }
 
     /// Returns whether the operator may be assigned new copies, given free capacity.

@@ -107,6 +107,8 @@ define_rules! {
     pub(crate) merges_groups: bool = false => true;
     /// Whether a late upload leaves the `Saved` proof of a parity group's prefix in the state.
     pub(crate) keeps_group_saved_proofs: bool = false => false => true;
+    /// Whether a block visits a bounded number of volumes for its operators' failures and for timers.
+    pub(crate) defers_volume_visits: bool = false, version5 = true;
     /// Whether a part of each operator's capacity stays free for repair and parity.
     pub(crate) reserves_capacity: bool = false => true;
     /// Whether false alarms of a failure use up the operator's disruption budget.

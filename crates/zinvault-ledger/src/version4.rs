@@ -11,6 +11,7 @@ impl State {
         let mut state = self.clone();
         state.globals.protocol_version = 5;
         state.globals.parameters = Arc::new(self.parameters().to_version(5));
+        state.globals.deferred_work.unresponsive_ids = Arc::new(self.list_unresponsive_holder_ids().collect());
         state.rebuild_derived_data();
         state
     }

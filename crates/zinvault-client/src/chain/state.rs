@@ -218,6 +218,24 @@ impl LightClient {
         self.fetch_state(request, verify_proof).await
     }
 
+    /// Returns `volume` without the copies of suspended operators, which the ledger may mark only minutes later.
+    pub async fn exclude_suspended_copies(&self, mut volume: Volume) -> Result<Volume, ClientError> {
+        let operator_ids = volume.list_source_ids();
+        let request = StateRequest { operator_ids: operator_ids.clone(), ..StateRequest::default() };
+        let list_suspended_ids = |Header { state_root, .. }: &Header, response: &StateResponse| {
+            let mut suspended_ids = Vec::new();
+            for operator_id in &operator_ids {
+                let entry = response.operators.iter().find(|(proven_id, _)| proven_id == operator_id);
+                let (_, proof) = entry.ok_or(CallError::from_invalid("the proof is missing"))?;
+                let operator = proof.verify(state_root, operator_id).map_err(CallError::from_invalid)?;
+                suspended_ids.extend(operator.is_none_or(Operator::has_suspended_copies).then_some(*operator_id));
+            }
+            Ok(suspended_ids)
+        };
+        self.fetch_state(request, list_suspended_ids).await?.iter().for_each(|id| volume.exclude_copies_of(id));
+        Ok(volume)
+    }
+
     /// Updates the directory, at most once per time unit. An operator is changed or removed only by a proof.
     pub async fn refresh_directory(&self) -> Result<(), ClientError> {
         let mut fetch_time = self.directory_fetch_time.lock().await;

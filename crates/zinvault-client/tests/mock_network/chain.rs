@@ -6,8 +6,8 @@ use std::collections::HashMap;
 use bytes::Bytes;
 use zinvault_client::time::get_current_time_ms;
 use zinvault_client::wire::{
-    BlockEvents, ChainProofRequest, DealEvent, DealQuery, DealsResponse, SealEvent, StateAnchor, StateResponse,
-    StoredDeal,
+    BlockEvents, ChainProofRequest, DealEvent, DealQuery, DealsResponse, SealEvent, StateAnchor, StateRequest,
+    StateResponse, StoredDeal,
 };
 use zinvault_ledger::Hash;
 use zinvault_ledger::certificate::{BlockRef, Certificate, PrecommitGroup, VoteKind, compute_vote_digest};
@@ -15,7 +15,7 @@ use zinvault_ledger::crypto::Keyring;
 use zinvault_ledger::deal::{Deal, DealEntry, DealProof, VolumePrefix};
 use zinvault_ledger::genesis::Genesis;
 use zinvault_ledger::header::{Header, SignedHeader};
-use zinvault_ledger::ids::{FileId, Height, OperatorId, VolumeId};
+use zinvault_ledger::ids::{FileId, Height, OperatorId};
 use zinvault_ledger::light::{ChainProof, FinalityProof, TrustedVoters};
 use zinvault_ledger::parity::Coverage;
 use zinvault_ledger::saved::{RecordedSeal, Saved, SavedProof};
@@ -155,15 +155,16 @@ impl Chain {
         state
     }
 
-    /// Proves volumes of the final block, if it was added with `state_version`.
-    pub fn prove_volumes(&self, volume_ids: &[VolumeId]) -> Option<StateResponse> {
+    /// Proves volumes and operators of the final block, if it was added with `state_version`.
+    pub fn prove_entries(&self, request: &StateRequest) -> Option<StateResponse> {
         let state = self.volume_states.get(&self.get_finalized_height())?;
-        let volumes = volume_ids.iter().map(|&volume_id| state.prove_volume(volume_id)).collect();
+        let volumes = request.volume_ids.iter().map(|&volume_id| state.prove_volume(volume_id)).collect();
+        let operators = request.operator_ids.iter().map(|id| (*id, state.prove_operator(id))).collect();
         let anchor = StateAnchor::New(self.prove_finality(None).into());
-        Some(StateResponse { anchor, accounts: vec![], volumes, operators: vec![] })
+        Some(StateResponse { anchor, accounts: vec![], volumes, operators })
     }
 
-    /// Like [`Self::prove_volumes`]. That state has no orders.
+    /// Like [`Self::prove_entries`]. That state has no orders.
     pub fn prove_orders(&self, scopes: &[OrderScope]) -> Option<(StateAnchor, OrderProof)> {
         let proof = self.volume_states.get(&self.get_finalized_height())?.prove_orders(scopes)?;
         Some((StateAnchor::New(self.prove_finality(None).into()), proof))

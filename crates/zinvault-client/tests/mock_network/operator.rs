@@ -215,8 +215,7 @@ async fn get_state(operator: Operator, request: StateRequest) -> Result<StateRes
             operators: operators.map(|it| (it.id, state.prove_operator(&it.id))).collect(),
         });
     }
-    let response =
-        if request.include_all_operators { chain.prove_directory() } else { chain.prove_volumes(&request.volume_ids) };
+    let response = if request.include_all_operators { chain.prove_directory() } else { chain.prove_entries(&request) };
     response.ok_or(WireError::new(ErrorCode::NotFound, "the mock has no ledger state"))
 }
 

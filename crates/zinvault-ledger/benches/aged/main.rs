@@ -4,6 +4,8 @@
 //!
 //! Each state is generated and then loaded from its snapshot by a process of its own, so that the memory is that of a
 //! restarted node. The snapshots are kept under `ZINVAULT_AGED_DIRECTORY` if that is set. Signatures are not checked.
+//! The operators seal fast enough for the archive to be near its limit. `ZINVAULT_AGED_BLOCK_MS` sets the block interval,
+//! by default 250, and `ZINVAULT_AGED_TRACE` prints each block's times.
 //! The printed state roots are equal for all builds that follow the same rules.
 
 mod workload;
@@ -16,7 +18,7 @@ use std::time::Instant;
 
 use cpu_time::ProcessTime;
 use zinvault_ledger::codec;
-use zinvault_ledger::genesis::Genesis;
+use zinvault_ledger::genesis::{Founder, Genesis};
 use zinvault_ledger::header::Header;
 use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::state::State;
@@ -26,9 +28,11 @@ use self::workload::{Counts, Workload};
 
 const OPERATOR_COUNT: usize = 600;
 const ACCOUNT_COUNT: usize = 9_000;
-const PEAK_BLOCK_COUNT: usize = 400;
-/// Five minutes, which include the early repair at 31 s and the suspensions from 200 s on.
-const FAILURE_BLOCK_COUNT: usize = 600;
+const PEAK_SECONDS: u64 = 200;
+/// The early repair starts at 31 s, the suspensions at 200 s, and the promotions at 280 s.
+const MAX_FAILURE_SECONDS: u64 = 1_800;
+/// The operators' sealing rate for this many volumes, with which the archive is at 90% of its limit.
+const REFERENCE_RATE: (u64, u64) = (320_000_000, 400_000);
 const SLOW_BLOCK_MS: f64 = 30.0;
 
 /// The elapsed time and the CPU time of all threads.
@@ -58,33 +62,51 @@ fn build_aged_genesis(volume_count: u64) -> Genesis {
     let parameters = Parameters { audit_period_ms: 1 << 38, refresh_window_chunks: 1, ..Parameters::production() };
     let mut genesis = build_genesis(parameters, OPERATOR_COUNT, ACCOUNT_COUNT);
     let capacity_bytes = (8 * volume_count * genesis.parameters.volume_bytes / OPERATOR_COUNT as u64).max(1 << 40);
-    genesis.founders.iter_mut().for_each(|founder| founder.profile.capacity_bytes = capacity_bytes);
+    for Founder { profile, .. } in &mut genesis.founders {
+        profile.capacity_bytes = capacity_bytes;
+        profile.sealing_rate = profile.sealing_rate.max(REFERENCE_RATE.0 * volume_count / REFERENCE_RATE.1);
+    }
     genesis
+}
+
+fn start_workload(network: ModelNetwork) -> Workload {
+    Workload::new(network, std::env::var("ZINVAULT_AGED_BLOCK_MS").map_or(250, |text| text.parse().unwrap()))
 }
 
 /// Writes the snapshot to `path`, and its header beside it.
 fn generate_snapshot(volume_count: u64, path: &Path) {
     let mut network = ModelNetwork::new(build_aged_genesis(volume_count), 0);
     network.chain.state = build_aged_state(&network.chain.genesis, volume_count as usize);
-    let mut workload = Workload::new(network);
-    let header = (0..PEAK_BLOCK_COUNT).map(|_| workload.run_block().0).reduce(|_, next| next).unwrap();
+    let mut workload = start_workload(network);
+    let header =
+        (0..workload.count_blocks(PEAK_SECONDS)).map(|_| workload.run_block().0).reduce(|_, next| next).unwrap();
     let mut writer = BufWriter::new(File::create(path).unwrap());
     workload.get_state().write_snapshot(&mut writer).unwrap();
     writer.flush().unwrap();
     std::fs::write(path.with_extension("header"), codec::encode(&header)).unwrap();
 }
 
-fn measure_blocks(name: &str, workload: &mut Workload, block_count: usize) {
+/// Runs blocks for `max_duration_s`, or until `is_finished` holds.
+fn measure_blocks(name: &str, workload: &mut Workload, max_duration_s: u64, is_finished: impl Fn(&State) -> bool) {
     workload.counts = Counts::default();
-    let costs = Vec::from_iter((0..block_count).map(|_| workload.run_block().1));
+    let (start_ms, max_count) = (workload.get_state().timestamp_ms(), workload.count_blocks(max_duration_s));
+    let run_block = |_| (!is_finished(workload.get_state())).then(|| workload.run_block().1);
+    let costs = Vec::from_iter((0..max_count).map_while(run_block));
+    let (block_count, duration_s) = (costs.len(), (workload.get_state().timestamp_ms() - start_ms) / 1_000);
     let mut times_ms = Vec::from_iter(costs.iter().map(|cost| cost.wall_ms));
     times_ms.sort_by(f64::total_cmp);
     let [median_ms, p99_ms, max_ms] = [50, 99, 100].map(|percent| times_ms[(block_count - 1) * percent / 100]);
+    if std::env::var_os("ZINVAULT_AGED_TRACE").is_some() {
+        costs
+            .iter()
+            .enumerate()
+            .for_each(|(index, it)| eprintln!("{name}\t{index}\t{:.1}\t{:.1}", it.wall_ms, it.cpu_ms));
+    }
     let slow_count = times_ms.iter().filter(|&&time_ms| time_ms > SLOW_BLOCK_MS).count();
     let max_cpu_ms = costs.iter().map(|cost| cost.cpu_ms).fold(0.0, f64::max);
     let total_cpu_s = costs.iter().map(|cost| cost.cpu_ms).sum::<f64>() / 1e3;
     println!(
-        "{name}: median {median_ms:.1} ms, p99 {p99_ms:.1} ms, maximum {max_ms:.1} ms, {slow_count} of {block_count} \
+        "{name}, {duration_s} s: median {median_ms:.1} ms, p99 {p99_ms:.1} ms, maximum {max_ms:.1} ms, {slow_count} of {block_count} \
          above {SLOW_BLOCK_MS} ms; CPU maximum {max_cpu_ms:.1} ms, total {total_cpu_s:.1} s; {} MiB; root {:.12}",
         read_resident_mib(),
         workload.get_state().compute_root().to_string()
@@ -108,13 +130,17 @@ fn measure_state(volume_count: u64, path: &Path, failed_count: usize) {
         encoding.wall_ms
     );
     network.chain.state = state.clone();
-    let mut workload = Workload::new(network);
-    measure_blocks("peak load", &mut workload, PEAK_BLOCK_COUNT);
+    let mut workload = start_workload(network);
+    measure_blocks("peak load", &mut workload, PEAK_SECONDS, |_| false);
     let delta = workload.get_state().encode_snapshot_delta(&state, usize::MAX).unwrap();
     println!("    snapshot delta over these blocks: {} kB", borsh::object_length(&delta).unwrap() / 1_000);
     drop((state, delta));
     workload.stop_operators(failed_count);
-    measure_blocks(&format!("{failed_count} operators fail"), &mut workload, FAILURE_BLOCK_COUNT);
+    let is_repaired = |state: &State| {
+        state.list_operators().any(|it| it.is_suspended)
+            && state.count_sweeps() + state.count_short_volumes() as usize == 0
+    };
+    measure_blocks(&format!("{failed_count} operators fail"), &mut workload, MAX_FAILURE_SECONDS, is_repaired);
 }
 
 fn run_step(step: &[&str], path: &Path) {

@@ -1,4 +1,4 @@
-//! Produces two blocks a second at the peak upload rate. Unlike `ModelNetwork::run_block`, it reads only the volumes
+//! Produces blocks at the peak upload rate. Unlike `ModelNetwork::run_block`, it reads only the volumes
 //! that have work.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,19 +12,19 @@ use zinvault_ledger::deal::Deal;
 use zinvault_ledger::header::Header;
 use zinvault_ledger::ids::{AccountId, OperatorId, VolumeId};
 use zinvault_ledger::outcome::Outcome;
-use zinvault_ledger::records::{Acknowledgement, DealBatch, KeyedDeal, KeyedSignature, SealBatch, SealRecord, Signed};
+use zinvault_ledger::records::{
+    Acknowledgement, AuditAnswer, DealBatch, KeyedDeal, KeyedSignature, OperatorAction, OperatorRecord, SealBatch,
+    SealRecord, Signed,
+};
 use zinvault_ledger::state::State;
-use zinvault_ledger::test_utils::{ModelNetwork, derive_operator_id};
+use zinvault_ledger::test_utils::{ModelNetwork, derive_operator_id, trust_audit_answer};
 use zinvault_ledger::volume::Volume;
 
 use crate::{Cost, measure_cost};
 
-const BLOCK_INTERVAL_MS: u64 = 500;
 /// 20,000 uploads a minute.
-const BLOCK_DEAL_COUNT: usize = 168;
+const DEALS_PER_SECOND: u64 = 336;
 const UPLOAD_VOLUME_COUNT: usize = 12;
-/// An operator seals 1 GiB at 48 MiB/s in this many blocks.
-const REPAIR_BLOCK_COUNT: u64 = 42;
 
 /// Shows that the blocks did the intended work.
 #[derive(Debug, Clone, Default)]
@@ -41,7 +41,8 @@ pub struct Workload {
     network: ModelNetwork,
     /// The volumes with unsaved deals or with a seal record in the last block.
     active_ids: BTreeSet<VolumeId>,
-    heartbeat_requests: Vec<VerifiedBatch>,
+    /// Requests for heartbeats, and answers to the audits that stand in for a missing attester.
+    pending_batches: Vec<VerifiedBatch>,
 }
 
 fn omit_signature(key: PublicKey) -> KeyedSignature {
@@ -49,26 +50,31 @@ fn omit_signature(key: PublicKey) -> KeyedSignature {
 }
 
 impl Workload {
-    pub fn new(mut network: ModelNetwork) -> Self {
-        network.block_interval_ms = BLOCK_INTERVAL_MS;
+    pub fn new(mut network: ModelNetwork, block_interval_ms: u64) -> Self {
+        network.block_interval_ms = block_interval_ms;
         let active_ids = network.state().list_busy_volumes().map(|volume| volume.id).collect();
-        Self { counts: Counts::default(), network, active_ids, heartbeat_requests: Vec::new() }
+        Self { counts: Counts::default(), network, active_ids, pending_batches: Vec::new() }
     }
 
     pub fn get_state(&self) -> &State {
         self.network.state()
     }
 
+    /// Counts the blocks of `duration_s` seconds.
+    pub fn count_blocks(&self, duration_s: u64) -> u64 {
+        duration_s * 1_000 / self.network.block_interval_ms
+    }
+
     /// Takes `failed_count` operators offline. The next block requests their heartbeats.
     pub fn stop_operators(&mut self, failed_count: usize) {
         let operator_ids = Vec::from_iter((1..=failed_count).map(derive_operator_id));
         self.network.chain.offline_ids.extend(&operator_ids);
-        self.heartbeat_requests = self.network.sign_heartbeat_requests(&operator_ids);
+        self.pending_batches = self.network.sign_heartbeat_requests(&operator_ids);
     }
 
     /// Extends the chain. The cost includes freeing the parent state, and excludes preparing the batches.
     pub fn run_block(&mut self) -> (Header, Cost) {
-        let mut batches = std::mem::take(&mut self.heartbeat_requests);
+        let mut batches = std::mem::take(&mut self.pending_batches);
         let new_batches = self.build_seal_batches().into_iter().chain(self.build_deal_batches());
         batches.extend(new_batches.map(VerifiedBatch::assume_verified));
         let (template, chain) = (self.network.build_template(), &mut self.network.chain);
@@ -84,6 +90,13 @@ impl Workload {
             match *outcome {
                 Outcome::DealsAppended { volume_id, .. } | Outcome::SealRecorded { volume_id, .. } => {
                     self.active_ids.insert(volume_id);
+                }
+                Outcome::AuditOpened { volume_id, operator_id, obligation_id, .. } if self.is_online(&operator_id) => {
+                    let answer = AuditAnswer { volume_id, obligation_id, samples: Vec::new(), hits: Vec::new() };
+                    let action = OperatorAction::AnswerAudit(answer);
+                    let body = OperatorRecord { operator_id, challenge: state.latest_challenge(), action };
+                    let batch = Batch::Operator(Signed { body, signer: self.omit_operator_signature(&operator_id) });
+                    self.pending_batches.push(trust_audit_answer(VerifiedBatch::assume_verified(batch)));
                 }
                 Outcome::Saved(_) => self.counts.saves += 1,
                 Outcome::CopySuspended { .. } => self.counts.suspended_copies += 1,
@@ -107,7 +120,7 @@ impl Workload {
         let (state, accounts) = (self.get_state(), &self.network.chain.genesis.accounts);
         let volumes = state.list_open_volumes().filter(|it| it.holder_ids().iter().all(|id| self.is_online(id)));
         let volumes = Vec::from_iter(volumes.take(UPLOAD_VOLUME_COUNT));
-        let deal_count = BLOCK_DEAL_COUNT / volumes.len().max(1);
+        let deal_count = (DEALS_PER_SECOND * self.network.block_interval_ms / 1_000) as usize / volumes.len().max(1);
         let build_batch = |volume: &&Volume| {
             let build_deal = |index: usize| {
                 let file_id = hash_value("bench-file", &(state.height(), volume.id, index as u64));
@@ -129,7 +142,7 @@ impl Workload {
         volumes.iter().map(build_batch).collect()
     }
 
-    /// Records and attests all new deals, and one repair of each operator in every `REPAIR_BLOCK_COUNT` blocks.
+    /// Records and attests all new deals, and each operator's repairs at its sealing rate.
     fn build_seal_batches(&self) -> Vec<Batch> {
         let state = self.get_state();
         let mut duties = BTreeMap::<OperatorId, (BTreeSet<VolumeId>, BTreeSet<Attestation>)>::new();
@@ -148,9 +161,11 @@ impl Workload {
                 }
             }
         }
-        let first_index = (state.height() % REPAIR_BLOCK_COUNT) as usize;
-        for operator in state.list_operators().skip(first_index).step_by(REPAIR_BLOCK_COUNT as usize) {
-            if let Some(volume) = state.list_unsealed_volumes(&operator.id).next() {
+        let sealing_rate = self.network.chain.genesis.founders[0].profile.sealing_rate;
+        let block_count = state.parameters().volume_bytes * 1_000 / sealing_rate / self.network.block_interval_ms;
+        let first_index = (state.height() % block_count) as usize;
+        for operator in state.list_operators().skip(first_index).step_by(block_count as usize) {
+            if let Some(volume) = state.list_unsealed_volumes(&operator.id).find(|it| !it.has_waiting_receipts()) {
                 duties.entry(operator.id).or_default().0.insert(volume.id);
             }
         }

@@ -28,6 +28,8 @@ pub(crate) struct VolumeIndex {
     pub(crate) obligated: ReplicaSet,
     /// The replacements, the incomplete standbys, and all copies of open volumes.
     growing: ReplicaSet,
+    /// All copies of the volumes for which [`has_uploads`] holds.
+    uploading: ReplicaSet,
     standbys: ReplicaSet,
     /// [`Volume::list_evictable_standbys`], each with whether it is the volume's last current one.
     evictable_standbys: OrdSet<(OperatorId, bool, VolumeId)>,
@@ -62,7 +64,9 @@ pub(crate) struct VolumeIndex {
     /// Rises with each change of `repair_requests`, `repair_bytes` or `standby_requests`. Nodes agree only on its
     /// difference between a block and its parent.
     request_change_count: u64,
-    /// The ledger time at which each volume may next change without a record.
+    /// The ledger time at which each volume that [`has_uploads`] may next change without a record.
+    pub(super) upload_timers: OrdSet<(u64, VolumeId)>,
+    /// The same for the other volumes.
     pub(crate) timers: OrdSet<(u64, VolumeId)>,
     /// The block timestamp at which each volume expires.
     pub(crate) expiries: OrdSet<(u64, VolumeId)>,
@@ -139,7 +143,13 @@ impl VolumeIndex {
             }),
         ];
         self.request_change_count += u64::from(changes.contains(&true));
-        update_set(&mut self.timers, change, |volume| find_next_timer(volume, parameters).zip(Some(volume.id)));
+        let find_timer_key = |volume: &Volume| find_next_timer(volume, parameters).zip(Some(volume.id));
+        let upload_change = change.map(|volume| volume.filter(|volume| has_uploads(volume)));
+        update_set(&mut self.upload_timers, upload_change, find_timer_key);
+        update_set(&mut self.timers, change.map(|volume| volume.filter(|volume| !has_uploads(volume))), find_timer_key);
+        update_set(&mut self.uploading, upload_change, |volume| {
+            list_replica_keys(volume, |_| true).chain(list_standby_keys(volume, |_| true))
+        });
         update_set(&mut self.min_removal_times, change, |volume| volume.min_removal_ms.zip(Some(volume.id)));
         update_set(&mut self.expiries, change, |volume| volume.find_removal_ms(parameters).zip(Some(volume.id)));
     }
@@ -155,6 +165,17 @@ impl State {
     pub fn list_copy_volume_ids(&self, operator_id: &OperatorId) -> impl Iterator<Item = VolumeId> + use<'_> {
         let volume_ids = self.list_operator_copies(operator_id).map(|copy| copy.volume_id);
         volume_ids.chain(self.index.standbys.list_copies(operator_id))
+    }
+
+    /// Finds the lowest of those ids from `min_id` on.
+    pub(super) fn find_next_copy_volume_id(&self, operator_id: &OperatorId, min_id: VolumeId) -> Option<VolumeId> {
+        let copy = self.index.assigned.find_next_copy(operator_id, AssignedCopy::build_lower_bound(min_id));
+        copy.map(|it| it.volume_id).into_iter().chain(self.index.standbys.find_next_copy(operator_id, min_id)).min()
+    }
+
+    /// Lists those of the ids whose volume is open or has unsaved deals.
+    pub(crate) fn list_upload_volume_ids(&self, operator_id: &OperatorId) -> impl Iterator<Item = VolumeId> + use<'_> {
+        self.index.uploading.list_copies(operator_id)
     }
 
     /// Lists the volumes for which [`Volume::needs_standby_copy_by`] holds.
@@ -322,6 +343,10 @@ fn list_standby_keys(
     predicate: impl Fn(&OperatorId) -> bool,
 ) -> impl Iterator<Item = (OperatorId, VolumeId)> {
     volume.standbys.copies.iter().map(|it| it.operator_id).filter(predicate).map(|id| (id, volume.id))
+}
+
+fn has_uploads(volume: &Volume) -> bool {
+    volume.is_open() || volume.has_waiting_receipts()
 }
 
 fn is_busy(volume: &Volume) -> bool {

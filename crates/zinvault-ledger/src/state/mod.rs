@@ -2,6 +2,7 @@
 
 mod clock;
 mod commitment;
+mod deferred_work;
 mod founding;
 mod id_window;
 mod index;
@@ -31,6 +32,7 @@ pub(crate) use self::clock::Clock;
 pub use self::commitment::{
     AccountProof, OperatorProof, ParametersProof, SnapshotError, StateProof, StateRootMismatch, VolumeProof,
 };
+pub(crate) use self::deferred_work::DeferredWork;
 use self::index::VolumeIndex;
 use self::merkle_map::MerkleMap;
 pub use self::merkle_map::{MapKey, MapValue};
@@ -109,6 +111,8 @@ pub(crate) struct Globals {
     pub(crate) producer_pool: Credits,
     /// The operators that the next block suspends, after a restart without them.
     pub(crate) lost_operator_ids: Vec<OperatorId>,
+    #[borsh(skip)]
+    pub(crate) deferred_work: DeferredWork,
     /// See [`State::get_expiry_time_ms`].
     #[borsh(skip)]
     pub(crate) expiry_lag_ms: u64,
@@ -219,7 +223,7 @@ impl State {
     /// Returns whether there is nothing to seal, repair or bury.
     pub fn is_idle(&self) -> bool {
         let burial_height = self.globals.last_work_height + self.parameters().confirmation_depth;
-        self.index.busy.is_empty() && self.height() >= burial_height
+        self.index.busy.is_empty() && !self.globals.deferred_work.has_pending_visits() && self.height() >= burial_height
     }
 
     /// Returns all deposits less all withdrawals.
@@ -338,13 +342,6 @@ impl State {
 
     pub(crate) fn count_open_volumes(&self) -> usize {
         self.index.open.len()
-    }
-
-    /// Lists the volumes whose timer or expiry has been reached.
-    pub(crate) fn list_due_volume_ids(&self) -> impl Iterator<Item = VolumeId> {
-        let timers = self.index.timers.iter().take_while(|(time_ms, _)| *time_ms <= self.ledger_time_ms());
-        let expiries = self.index.expiries.iter().take_while(|(time_ms, _)| *time_ms <= self.get_expiry_time_ms());
-        timers.chain(expiries).map(|&(_, volume_id)| volume_id)
     }
 
     /// Returns whether the deal was recorded within the last two deal lifetimes, and has not been released.

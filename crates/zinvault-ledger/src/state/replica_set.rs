@@ -39,6 +39,11 @@ impl<T: Ord + Copy> ReplicaSet<T> {
         self.0.get(operator_id).into_iter().flatten().copied()
     }
 
+    /// Finds the operator's first copy from `start` on.
+    pub(super) fn find_next_copy(&self, operator_id: &OperatorId, start: T) -> Option<T> {
+        self.0.get(operator_id)?.get_next(&start).copied()
+    }
+
     /// Lists the operators that have a copy, in ascending order.
     pub(super) fn list_operator_ids(&self) -> impl Iterator<Item = OperatorId> {
         self.0.keys().copied()
@@ -74,6 +79,11 @@ pub struct AssignedCopy {
 }
 
 impl AssignedCopy {
+    /// Builds the least value with `volume_id`.
+    pub(super) fn build_lower_bound(volume_id: VolumeId) -> Self {
+        Self { volume_id, audited_chunk_count: 0, is_refreshable: false, is_open: false }
+    }
+
     /// Describes the copies of the holders and replacements of `volume`.
     pub(super) fn list_for(volume: &Volume, parameters: &Parameters) -> impl Iterator<Item = (OperatorId, Self)> {
         volume.replicas.iter().enumerate().map(move |(index, replica)| {

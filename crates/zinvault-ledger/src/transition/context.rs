@@ -213,8 +213,4 @@ impl<'a> Transition<'a> {
         self.dirty_volume_ids.insert(volume.id);
         self.state.put_volume(volume);
     }
-
-    pub(crate) fn mark_operator_volumes_dirty(&mut self, operator_id: &OperatorId) {
-        self.dirty_volume_ids.extend(self.state.list_copy_volume_ids(operator_id));
-    }
 }

@@ -3,16 +3,18 @@
 //! A holder that returns before its suspension loses nothing. See `journal/repair-deadlines.md`.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use super::Transition;
 use crate::ids::OperatorId;
 use crate::operator::Operator;
+use crate::state::State;
 use crate::volume::{Replica, ReplicaStatus, Volume};
 use crate::voters::sum_weights;
 
 /// More silent weight means a partition without a quorum. The limit exceeds a dead tenth plus a third that feigns silence.
 const MAX_SILENT_WEIGHT_PERCENT: u64 = 45;
-/// Bounds the work of one block. At full size, these volumes occupy all sealers for over `repair_backlog_ms`.
+/// Bounds the work of one block without sweeps. At full size, these volumes occupy all sealers for over `repair_backlog_ms`.
 const MAX_CHANGED_VOLUMES_PER_BLOCK: usize = 4_096;
 
 impl Transition<'_> {
@@ -25,11 +27,8 @@ impl Transition<'_> {
         let mut silent = Vec::from_iter(due_ids.iter().filter_map(|operator_id| state.get_operator(operator_id)));
         silent.retain(|operator| self.is_unresponsive(operator) && !self.is_disruptive(operator));
         let silent_ids = BTreeSet::from_iter(silent.iter().map(|operator| operator.id));
-        let marked_ids = BTreeSet::from_iter(state.list_unresponsive_holder_ids());
-        for &operator_id in marked_ids.difference(&silent_ids) {
-            let volumes = state.list_unresponsive_volumes(operator_id);
-            self.replace_statuses(operator_id, volumes, ReplicaStatus::Unresponsive, ReplicaStatus::Active);
-        }
+        let marked_ids = self.list_marked_ids();
+        marked_ids.difference(&silent_ids).for_each(|&operator_id| self.set_unresponsive(&state, operator_id, false));
         // The test reads all operators, so a small failure repeats it only with new silence or a new tick.
         let is_new = |operator: &&Operator| !self.is_heartbeat_late(operator, self.parent.confirmed_time_ms());
         if !silent_ids.is_subset(&marked_ids)
@@ -37,11 +36,32 @@ impl Transition<'_> {
             && self.is_mass_failure(&silent_ids)
         {
             for &operator_id in silent_ids.difference(&marked_ids) {
-                let volumes = state.list_operator_volumes(&operator_id);
-                self.replace_statuses(operator_id, volumes, ReplicaStatus::Active, ReplicaStatus::Unresponsive);
+                self.set_unresponsive(&state, operator_id, true);
             }
         }
-        self.unresponsive_ids = self.state.list_unresponsive_holder_ids().collect();
+        self.unresponsive_ids = self.list_marked_ids();
+    }
+
+    fn list_marked_ids(&self) -> BTreeSet<OperatorId> {
+        match self.state.rules().defers_volume_visits {
+            true => BTreeSet::clone(&self.state.globals.deferred_work.unresponsive_ids),
+            false => self.state.list_unresponsive_holder_ids().collect(),
+        }
+    }
+
+    /// `state` is a copy of the state before the first such change in this block.
+    fn set_unresponsive(&mut self, state: &State, operator_id: OperatorId, is_unresponsive: bool) {
+        if state.rules().defers_volume_visits {
+            let marked_ids = Arc::make_mut(&mut self.state.globals.deferred_work.unresponsive_ids);
+            let _ = if is_unresponsive { marked_ids.insert(operator_id) } else { marked_ids.remove(&operator_id) };
+            self.mark_operator_volumes_dirty(&operator_id);
+        } else if is_unresponsive {
+            let volumes = state.list_operator_volumes(&operator_id);
+            self.replace_statuses(operator_id, volumes, ReplicaStatus::Active, ReplicaStatus::Unresponsive);
+        } else {
+            let volumes = state.list_unresponsive_volumes(operator_id);
+            self.replace_statuses(operator_id, volumes, ReplicaStatus::Unresponsive, ReplicaStatus::Active);
+        }
     }
 
     /// Changes the operator's status in all of `volumes`, or in none if the block has changed too many.
@@ -67,7 +87,10 @@ impl Transition<'_> {
 
     /// Returns whether further operators' failures must wait for the next block.
     pub(super) fn has_many_changed_volumes(&self) -> bool {
-        self.state.rules().bounds_block_work && self.dirty_volume_ids.len() >= MAX_CHANGED_VOLUMES_PER_BLOCK
+        let rules = self.state.rules();
+        rules.bounds_block_work
+            && !rules.defers_volume_visits
+            && self.dirty_volume_ids.len() >= MAX_CHANGED_VOLUMES_PER_BLOCK
     }
 
     /// Returns whether the operator has left a request unanswered for long enough that a failure is likely.

@@ -44,6 +44,7 @@ mod standby_assignment;
 mod standby_attestations;
 mod standbys;
 mod transfers;
+mod visits;
 mod volume_queue;
 mod withholding;
 

@@ -90,7 +90,9 @@ impl Transition<'_> {
 
     pub(crate) fn suspend_operator(&mut self, operator_id: &OperatorId) {
         if !self.get_operator(operator_id).is_suspended {
-            self.change_status(operator_id).is_suspended = true;
+            let suspension_ms = if self.state.rules().defers_volume_visits { self.now_ms() } else { 0 };
+            let operator = self.change_status(operator_id);
+            (operator.is_suspended, operator.suspension_ms) = (true, suspension_ms);
             self.outcomes.push(Outcome::OperatorSuspended { operator_id: *operator_id });
         }
     }

@@ -67,7 +67,9 @@ impl Transition<'_> {
 
     /// Assigns the copies on which no upload depends. Groups and standbys are assigned once in each tick.
     pub(crate) fn serve_request_queues(&mut self) {
-        let has_repairs = self.may_serve_requests() && self.state.list_repair_requests(Unbounded).next().is_some();
+        let was_interrupted = std::mem::take(&mut self.state.globals.deferred_work.has_unserved_repairs);
+        let has_repairs = (was_interrupted || self.may_serve_requests())
+            && self.state.list_repair_requests(Unbounded).next().is_some();
         let has_other_work = self.is_tick_start()
             && (!self.state.forming_groups().is_empty()
                 || self.state.list_group_requests(Unbounded).next().is_some()

@@ -17,13 +17,13 @@ impl Transition<'_> {
         self.retire_lost_operators();
         self.suspend_silent_operators();
         (self.state.rules().update_unresponsive_holders)(self);
-        self.dirty_volume_ids.extend(self.state.list_due_volume_ids());
+        let mut remaining_visit_count = self.mark_due_volumes_dirty();
         self.state.prefetch_volumes(self.dirty_volume_ids.iter().copied());
 
         // Suspending an operator marks its volumes dirty again, which happens once per operator.
         let mut short_volume_ids = BTreeSet::new();
         let mut group_ids = BTreeSet::new();
-        while let Some(volume_id) = self.dirty_volume_ids.pop_first() {
+        while let Some(volume_id) = self.take_dirty_volume_id(&mut remaining_visit_count) {
             let Ok(mut volume) = self.load_volume(volume_id) else { continue };
             group_ids.extend(volume.list_group_ids());
             // Ledger time cannot jump, so one block with a false timestamp cannot expire the archive.
@@ -96,16 +96,25 @@ impl Transition<'_> {
             (Some(reason), ReplicaStatus::Suspended { since_ms, .. }) => ReplicaStatus::Suspended { reason, since_ms },
             (Some(reason), _) => {
                 self.outcomes.push(Outcome::CopySuspended { volume_id, operator_id, reason });
-                ReplicaStatus::Suspended { reason, since_ms: self.now_ms() }
+                // A late visit lengthens neither the grace period nor the wait for a spare.
+                let start_ms = self.get_operator(&operator_id).suspension_ms;
+                let is_backdated = reason == SuspensionReason::OperatorSilent && start_ms > 0;
+                ReplicaStatus::Suspended { reason, since_ms: if is_backdated { start_ms } else { self.now_ms() } }
             }
-            (None, ReplicaStatus::Unresponsive) => ReplicaStatus::Unresponsive,
+            (None, ReplicaStatus::Unresponsive) if !self.state.rules().defers_volume_visits => holder.status,
             (None, _) => {
                 if !holder.is_in_good_standing() {
                     self.outcomes.push(Outcome::CopyReinstated { volume_id, operator_id });
                     self.require_burial();
                 }
                 let is_staying = self.get_operator(&operator_id).membership == Membership::Active;
-                if is_staying { ReplicaStatus::Active } else { ReplicaStatus::Draining }
+                match is_staying {
+                    true if self.state.globals.deferred_work.unresponsive_ids.contains(&operator_id) => {
+                        ReplicaStatus::Unresponsive
+                    }
+                    true => ReplicaStatus::Active,
+                    false => ReplicaStatus::Draining,
+                }
             }
         };
     }

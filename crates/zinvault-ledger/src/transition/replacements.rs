@@ -23,7 +23,7 @@ pub const MAX_CONCURRENT_REPAIRS: usize = 4;
 const SEALING_ALLOWANCE_PERCENT: u64 = 125;
 /// It adds this fraction of `deadline_ms` for records and attestations.
 const RECORDING_ALLOWANCE_DIVISOR: u64 = 4;
-/// Bounds the work of one block.
+/// Bounds the work of one block under protocol version 4.
 const MAX_REQUESTS_PER_BLOCK: usize = 1_024;
 
 /// One operator's repair work. Its index is that of its [`Candidate`].
@@ -85,14 +85,21 @@ impl Transition<'_> {
         let cursor = state.globals.queue_cursors.repair;
         let cursor = cursor.and_then(|volume_id| state.get_volume(volume_id)?.find_repair_request(self.parameters));
         let find_next = |start| state.list_repair_requests(start).next();
-        let cursor = serve_queue(find_next, cursor, MAX_REQUESTS_PER_BLOCK, |request| {
+        let defers_visits = state.rules().defers_volume_visits;
+        let max_count = if defers_visits { self.compute_visit_limit() / 2 } else { MAX_REQUESTS_PER_BLOCK };
+        let mut served_count = 0;
+        let cursor = serve_queue(find_next, cursor, max_count, |request| {
             let windows = windows.get_or_insert_with(|| self.build_repair_windows(candidates));
             match windows.has_room(request.need).then(|| self.serve_repair_request(request, candidates, windows)) {
                 None => ServiceResult::Exhausted,
                 Some(0) => ServiceResult::Skipped,
-                Some(_) => ServiceResult::Served,
+                Some(_) => {
+                    served_count += 1;
+                    ServiceResult::Served
+                }
             }
         });
+        self.state.globals.deferred_work.has_unserved_repairs = defers_visits && served_count == max_count;
         self.state.globals.queue_cursors.repair = cursor.map(|request| request.volume_id);
     }
 

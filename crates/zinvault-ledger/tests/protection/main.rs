@@ -7,6 +7,7 @@ mod disruptions;
 mod groups;
 mod random_faults;
 mod replacements;
+mod sweeps;
 
 use zinvault_ledger::ids::{OperatorId, VolumeId};
 use zinvault_ledger::operator::Operator;

@@ -34,6 +34,8 @@ fn run_short_outage(parameters: Parameters, volume_count: usize, silent_count: u
     (0..10).for_each(|_| drop(chain.produce_block(Vec::new())));
     // How far ten blocks confirm the time depends on how many producers they have.
     chain.run_until(|state| state.confirmed_time_ms() >= timeout_ms);
+    // One block assigns a limited number of replacements.
+    chain.produce_block(Vec::new());
     (chain, earlier_state)
 }
 
