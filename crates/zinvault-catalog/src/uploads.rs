@@ -75,6 +75,17 @@ impl DealHistory for Catalogs {
         PastDeals { first_receipt, renewal_receipts, expiry_times_ms, error: view.check_complete().err() }
     }
 
+    async fn list_paid_files(&self, account_id: &AccountId, max_file_count: usize) -> Option<(Vec<FileId>, i128)> {
+        let view = self.find_catalog(account_id)?.get_recent_view().await;
+        let (mut file_ids, mut cursor) = (Vec::new(), view.list_files());
+        let mut prices = Vec::from_iter(view.list_charges().await.into_iter().map(|(_, price)| price));
+        while let Some(file) = cursor.read_file().await {
+            (file_ids.len() < max_file_count).then(|| file_ids.push(file.file_id))?;
+            prices.extend(file.deals.iter().filter(|deal| deal.is_saved).map(|deal| deal.price));
+        }
+        view.check_complete().ok().map(|()| (file_ids, prices.into_iter().map(i128::from).sum()))
+    }
+
     /// Lists `deal` with the account's next changes.
     fn record_refund(&self, deal: &DealEntry) {
         if let Some(catalog) = self.find_catalog(&deal.account_id) {

@@ -11,6 +11,7 @@ use zinvault_ledger::ids::Height;
 
 use crate::chain::{LightClient, ProofCache, StateReader};
 use crate::config::ClientConfig;
+use crate::known_deals::{self, KnownDeals};
 use crate::log_reader::LogSources;
 use crate::lookup::Lookup;
 use crate::read::ReadState;
@@ -26,6 +27,7 @@ pub struct Client {
     pub(crate) state: Arc<StateReader>,
     pub(crate) proofs: Arc<ProofCache>,
     pub(crate) lookup: Lookup,
+    pub(crate) known_deals: KnownDeals,
     pub(crate) sender: Arc<Sender>,
     pub(crate) subscriber: Arc<Subscriber>,
     pub(crate) tracker: Arc<Tracker>,
@@ -58,7 +60,10 @@ impl Client {
         let state = Arc::new(StateReader::spawn(&light_client));
         Ok(Arc::new_cyclic(|client| {
             tasks.spawn(refresh_known_orders(client.clone(), light_client.network.time_unit()));
+            tasks.spawn(known_deals::refresh_states(client.clone(), light_client.network.time_unit()));
+            tasks.spawn(known_deals::import_histories(client.clone(), light_client.network.time_unit()));
             Self {
+                known_deals: KnownDeals::default(),
                 log_sources: LogSources::default(),
                 deal_history: OnceLock::new(),
                 handle: client.clone(),

@@ -32,6 +32,9 @@ pub trait DealHistory: Any + Send + Sync {
     async fn has_known_file(&self, account_id: &AccountId, file_id: &FileId) -> bool;
     /// Fetches the deals of `account_id` for `file_id`. An account that the history does not cover has none.
     async fn fetch_past_deals(&self, account_id: &AccountId, file_id: &FileId) -> PastDeals;
+    /// Lists the files of `account_id`, and the total price of its saved deals, those of the history itself included.
+    /// Returns `None` if there are over `max_file_count` files, or if some cannot be read.
+    async fn list_paid_files(&self, account_id: &AccountId, max_file_count: usize) -> Option<(Vec<FileId>, i128)>;
     /// Notes that the ledger has refunded `deal`.
     fn record_refund(&self, deal: &DealEntry);
 }

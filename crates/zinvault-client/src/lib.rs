@@ -25,6 +25,7 @@ mod deal_history;
 mod error;
 mod file_status;
 mod history;
+mod known_deals;
 mod log_reader;
 mod lookup;
 mod network;

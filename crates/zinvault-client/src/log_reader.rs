@@ -85,7 +85,7 @@ async fn fetch_entries(node: &Node, mut request: CatalogLogRequest) -> Result<Ve
 impl Client {
     /// Fetches `account`, which has the positions of its log, from the state of a recent final block.
     pub async fn fetch_account_state(&self, account: &AccountKey) -> Result<AccountState, ClientError> {
-        let (StateOrigin { height, protocol_version }, entry) = self.state.accounts.run_query(account.id).await?;
+        let (StateOrigin { height, protocol_version, .. }, entry) = self.state.accounts.run_query(account.id).await?;
         if entry.is_none() {
             self.check_account_id(account).await?;
         }

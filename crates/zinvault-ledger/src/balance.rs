@@ -25,6 +25,13 @@ const CAUSE_COUNT: usize = BalanceCause::FraudReward as usize + 1;
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct BalanceTotals([i128; CAUSE_COUNT]);
 
+impl crate::parameters::Parameters {
+    /// Returns whether a network that starts with these parameters has counted every change in its [`BalanceTotals`].
+    pub fn has_balance_totals(&self) -> bool {
+        self.rules().has_balance_totals
+    }
+}
+
 impl BalanceTotals {
     /// Returns the sum for `cause`.
     pub fn get_total(&self, cause: BalanceCause) -> i128 {

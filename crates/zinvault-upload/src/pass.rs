@@ -104,6 +104,7 @@ pub struct SendPass {
     may_be_accepted: bool,
     /// The target that has reported three acknowledgements, or that the deal is recorded.
     pub(crate) accepting_target: Option<Target>,
+    is_already_recorded: bool,
     result: Option<Result<(), UploadError>>,
 }
 
@@ -124,6 +125,7 @@ impl SendPass {
             last_failure: None,
             may_be_accepted: false,
             accepting_target: None,
+            is_already_recorded: false,
             result: None,
         }
     }
@@ -131,6 +133,11 @@ impl SendPass {
     /// Notes that the bytes began to leave at `mark`, ahead of the pass. The link would otherwise seem faster than it is.
     pub fn set_early_start(&mut self, mark: DeliveryMark) {
         self.start_mark = mark;
+    }
+
+    /// Returns whether a holder has answered that a block has the deal.
+    pub fn is_already_recorded(&self) -> bool {
+        self.is_already_recorded
     }
 
     /// Returns the deal to sign and send.
@@ -245,7 +252,9 @@ impl SendPass {
 
     fn handle_refusal(&mut self, context: &mut Context, target: Target, refusal: WireError) {
         match refusal.code {
-            ErrorCode::AlreadyRecorded => (self.accepting_target, self.result) = (Some(target), Some(Ok(()))),
+            ErrorCode::AlreadyRecorded => {
+                (self.accepting_target, self.result, self.is_already_recorded) = (Some(target), Some(Ok(())), true);
+            }
             // The upload gives up its slot, which the deals that end this state may need.
             ErrorCode::Busy if refusal.retry.is_some_and(|retry| retry.scope == RetryScope::Deal) => {
                 self.count_deal_refusal(context, target, self.build_error());

@@ -24,7 +24,9 @@ pub use checkpoint::read_checkpoint;
 pub(crate) use follower::ChainStatus;
 pub(crate) use proof_cache::ProofCache;
 pub(crate) use quorum::Quorum;
-pub(crate) use state::{MAX_STATE_LAG_BLOCKS, StateOrigin, StateReader, list_distinct_keys, send_results};
+pub(crate) use state::{
+    AccountEntry, MAX_STATE_LAG_BLOCKS, StateOrigin, StateReader, list_distinct_keys, send_results,
+};
 
 use crate::transport::{CallError, Directory, Hedge, HedgeDelay, Node};
 use crate::{Network, SetupError};

@@ -31,14 +31,18 @@ const CUSTODIAN_LOOKUP_TIMEOUT: Duration = Duration::from_secs(18);
 #[derive(Clone, Copy)]
 pub(crate) struct StateOrigin {
     pub height: zinvault_ledger::ids::Height,
+    pub tick: zinvault_ledger::ids::Tick,
     pub protocol_version: ProtocolVersion,
 }
 
+/// An account, or the proof that it does not exist.
+pub(crate) type AccountEntry = (StateOrigin, Option<Account>);
+
 /// Batches concurrent reads of the state.
 pub(crate) struct StateReader {
-    pub accounts: Batcher<AccountId, (StateOrigin, Option<Account>)>,
+    pub accounts: Batcher<AccountId, AccountEntry>,
     /// From a near node, and without a quorum's word that no later block is final.
-    pub unconfirmed_accounts: Batcher<AccountId, Option<Account>>,
+    pub unconfirmed_accounts: Batcher<AccountId, AccountEntry>,
     pub volumes: Batcher<VolumeId, Option<Volume>>,
     pub orders: OrderReader,
 }
@@ -75,7 +79,7 @@ impl StateReader {
     }
 }
 
-async fn read_accounts(light_client: Arc<LightClient>, batch: Batch<AccountId, (StateOrigin, Option<Account>)>) {
+async fn read_accounts(light_client: Arc<LightClient>, batch: Batch<AccountId, AccountEntry>) {
     let ids = list_distinct_keys(&batch);
     if let Err(error) = Box::pin(light_client.confirm_checkpoint()).await
         && !light_client.allows_unconfirmed_accounts.load(std::sync::atomic::Ordering::Relaxed)
@@ -83,23 +87,28 @@ async fn read_accounts(light_client: Arc<LightClient>, batch: Batch<AccountId, (
         return send_results(batch, &ids, Err(error));
     }
     let request = StateRequest { account_ids: ids.clone(), ..StateRequest::default() };
-    let result = light_client.fetch_state(request, |header, response| {
-        let origin = StateOrigin { height: header.height, protocol_version: header.protocol_version };
-        let accounts = verify_entries(&header.state_root, &ids, &response.accounts)?;
-        Ok(Vec::from_iter(accounts.into_iter().map(|account| (origin, account))))
-    });
+    let result = light_client.fetch_state(request, |header, response| verify_accounts(header, &ids, response));
     // A balance is compared with prices.
     send_results(batch, &ids, tokio::try_join!(result, light_client.refresh_prices()).map(|(accounts, ())| accounts));
 }
 
-async fn read_unconfirmed_accounts(light_client: Arc<LightClient>, batch: Batch<AccountId, Option<Account>>) {
+async fn read_unconfirmed_accounts(light_client: Arc<LightClient>, batch: Batch<AccountId, AccountEntry>) {
     let (ids, known_block) = (list_distinct_keys(&batch), light_client.get_known_final_block().await);
     let request = StateRequest { account_ids: ids.clone(), ..StateRequest::default() };
     let near_nodes = light_client.directory.list_nearest_nodes(1);
-    let result = light_client.fetch_state_from(near_nodes, known_block, request, |header, response| {
-        verify_entries(&header.state_root, &ids, &response.accounts)
-    });
+    let result = light_client
+        .fetch_state_from(near_nodes, known_block, request, |header, response| verify_accounts(header, &ids, response));
     send_results(batch, &ids, result.await);
+}
+
+fn verify_accounts(
+    header: &Header,
+    ids: &[AccountId],
+    response: &StateResponse,
+) -> Result<Vec<AccountEntry>, CallError> {
+    let origin = StateOrigin { height: header.height, tick: header.tick, protocol_version: header.protocol_version };
+    let accounts = verify_entries(&header.state_root, ids, &response.accounts)?;
+    Ok(accounts.into_iter().map(|account| (origin, account)).collect())
 }
 
 async fn read_volumes(light_client: Arc<LightClient>, batch: Batch<VolumeId, Option<Volume>>) {

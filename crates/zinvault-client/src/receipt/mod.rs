@@ -12,7 +12,7 @@ use base64::engine::general_purpose::STANDARD as BASE64;
 use zinvault_ledger::certificate::BlockRef;
 use zinvault_ledger::crypto::{SignatureCheck, verify_signatures};
 use zinvault_ledger::deal::{DealEntry, DealProof};
-use zinvault_ledger::ids::NetworkId;
+use zinvault_ledger::ids::{Credits, NetworkId};
 use zinvault_ledger::light::{ChainProof, ChainProofError, TrustedVoters, VerifiedChain};
 use zinvault_ledger::saved::{Saved, SavedError, SavedProof, VerifiedSaved};
 use zinvault_ledger::{Hash, codec};
@@ -136,13 +136,14 @@ pub struct Receipt {
     deal: Arc<DealProof>,
     volume: Arc<VolumeProof>,
     catalog_entry_id: Option<Hash>,
+    catalog_entry_price: Credits,
 }
 
 impl Receipt {
     /// Checks that the three copies of `volume` cover `deal`.
     pub fn new(deal: DealProof, volume: Arc<VolumeProof>) -> Result<Self, SavedError> {
         volume.verified.verify_deal(&deal)?;
-        Ok(Self { deal: Arc::new(deal), volume, catalog_entry_id: None })
+        Ok(Self { deal: Arc::new(deal), volume, catalog_entry_id: None, catalog_entry_price: 0 })
     }
 
     /// Checks that the three copies also cover the catalog entry of `proof`, if there is one.
@@ -150,12 +151,17 @@ impl Receipt {
         let is_attached = |it: &&DealProof| it.entry.is_attached_entry() && it.deal_index == self.deal.deal_index + 1;
         let Some(proof) = proof.filter(is_attached) else { return Ok(self) };
         self.volume.verified.verify_deal(proof)?;
-        Ok(Self { catalog_entry_id: Some(proof.entry.file_id), ..self })
+        Ok(Self { catalog_entry_id: Some(proof.entry.file_id), catalog_entry_price: proof.entry.price, ..self })
     }
 
     /// Returns the hash of the catalog entry that is proven to be saved with the file.
     pub fn catalog_entry_id(&self) -> Option<Hash> {
         self.catalog_entry_id
+    }
+
+    /// Returns the price of the entry of [`Receipt::catalog_entry_id`], or zero.
+    pub(crate) fn catalog_entry_price(&self) -> Credits {
+        self.catalog_entry_price
     }
 
     pub fn deal_index(&self) -> u32 {

@@ -1,6 +1,7 @@
 //! The search for an account's earlier deal, which a caller can start before the rest of the upload.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio_util::task::AbortOnDropHandle;
@@ -9,10 +10,18 @@ use zinvault_upload::ChainPosition;
 
 use super::UploadRequest;
 use crate::Client;
+use crate::known_deals::Absence;
 use crate::lookup::DealSearch;
 
-/// The position at which a search began, and its result.
-type SearchResult = (ChainPosition, DealSearch);
+/// The operators' indexes are asked too if a near node's state takes longer.
+const STATE_HEDGE_DELAY: Duration = Duration::from_millis(150);
+
+pub(super) struct SearchResult {
+    /// The last block that the search covers.
+    pub position: ChainPosition,
+    /// `None` if the account's [known deals](crate::known_deals) have cleared the file.
+    pub search: Option<DealSearch>,
+}
 
 /// A running look-up for [`UploadRequest::early_lookup`]. Only the first upload that has a clone of it uses it.
 #[derive(Clone)]
@@ -22,11 +31,12 @@ pub struct EarlyLookup {
 }
 
 impl Client {
-    /// Starts the look-up of an upload and its request for the order of volumes, which then run while the caller makes the content durable.
+    /// Starts the look-up of an upload and its request for the order of volumes, which then run while the caller makes
+    /// the content durable. From now on the client tracks the account's deals, so that most look-ups need no request.
     pub fn start_lookup(self: &Arc<Self>, file_id: FileId, account_id: AccountId) -> EarlyLookup {
         let client = self.clone();
         let task = tokio::spawn(async move {
-            tokio::join!(client.search_duplicates(file_id, account_id), client.sender.prepare_order()).0
+            tokio::join!(client.search_known_deals_first(file_id, account_id), client.sender.prepare_order()).0
         });
         EarlyLookup { key: (file_id, account_id), task: Arc::new(Mutex::new(Some(AbortOnDropHandle::new(task)))) }
     }
@@ -43,8 +53,33 @@ impl Client {
         self.search_duplicates(key.0, key.1).await
     }
 
+    async fn search_known_deals_first(&self, file_id: FileId, account_id: AccountId) -> SearchResult {
+        self.light_client.wait_for_status(|_| true).await;
+        match self.check_known_deals(&file_id, account_id) {
+            Absence::Proven(position) => return SearchResult { position, search: None },
+            Absence::NeedsLookup => return self.search_duplicates(file_id, account_id).await,
+            Absence::NeedsState => {}
+        }
+        let mut refresh = std::pin::pin!(async {
+            self.refresh_known_deals(account_id).await;
+            match self.check_known_deals(&file_id, account_id) {
+                Absence::Proven(position) => Some(SearchResult { position, search: None }),
+                Absence::NeedsState | Absence::NeedsLookup => None,
+            }
+        });
+        let search = self.search_duplicates(file_id, account_id);
+        match tokio::time::timeout(STATE_HEDGE_DELAY, &mut refresh).await {
+            Ok(Some(result)) => result,
+            Ok(None) => search.await,
+            Err(_) => tokio::select! {
+                Some(result) = refresh => result,
+                result = search => result,
+            },
+        }
+    }
+
     async fn search_duplicates(&self, file_id: FileId, account_id: AccountId) -> SearchResult {
         let position = self.light_client.wait_for_status(|_| true).await.to_position();
-        (position, self.lookup.find_duplicates(file_id, account_id).await)
+        SearchResult { position, search: Some(self.lookup.find_duplicates(file_id, account_id).await) }
     }
 }

@@ -41,7 +41,7 @@ impl Client {
         let (estimates, key) = (&self.sender.balance_estimates.0, account.keyring.public_key());
         if !estimates.lock().contains_key(&(account.id, key)) {
             let read = tokio::time::timeout(PREFETCH_TIMEOUT, self.state.unconfirmed_accounts.run_query(account.id));
-            let entry = read.await.ok().and_then(Result::ok).flatten().filter(|entry| entry.key == key);
+            let entry = read.await.ok().and_then(|result| result.ok()?.1).filter(|entry| entry.key == key);
             estimates.lock().entry((account.id, key)).or_insert(entry.map_or(0, |entry| entry.balance));
         }
     }

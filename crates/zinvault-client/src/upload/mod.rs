@@ -25,6 +25,7 @@ use zinvault_upload::{DealStatus, FlowId, KnownDeal, LookupResult, MAX_LAG_BLOCK
 
 pub use content::{Content, FileDigest, FileHasher, FileVersion};
 pub use early_lookup::EarlyLookup;
+use early_lookup::SearchResult;
 use early_transfer::EarlyTransfer;
 pub use progress::{Progress, ProgressObserver};
 pub(crate) use sender::Sender;
@@ -134,6 +135,7 @@ impl Client {
             permit: None,
             early_transfer: None,
             first_lookup_height: None,
+            has_skipped_lookup: false,
             subscription: None,
             pushed_receipt: pushed_receipt.clone(),
             has_missed_push: false,
@@ -141,8 +143,9 @@ impl Client {
         let receipt = tokio::select! {
             biased;
             receipt = pushed_receipt.wait() => receipt.clone(),
-            result = driver.run_steps() => return result,
+            result = driver.run_steps() => return result.inspect(|receipt| self.known_deals.add_receipt(receipt)),
         };
+        self.known_deals.add_receipt(&receipt);
         let confirmation_depth = self.network().confirmation_depth() as u16;
         let progress = Progress::Buried { depth: confirmation_depth, confirmation_depth };
         driver.registration.update_deal(|deal| deal.set_progress(progress));
@@ -166,6 +169,8 @@ struct Driver<'a> {
     early_transfer: Option<Box<EarlyTransfer>>,
     /// The final height when the first look-up began. That look-up has covered the deals that lie far below it.
     first_lookup_height: Option<Height>,
+    /// Set if the known deals have replaced the first look-up. They lack another process's deals of the last minute.
+    has_skipped_lookup: bool,
     /// For the deal that was sent last. It sets `pushed_receipt`.
     subscription: Option<Subscription<'a>>,
     pushed_receipt: Arc<SetOnce<Receipt>>,
@@ -213,8 +218,12 @@ impl Driver<'_> {
             }
         };
         let estimate_balance = OptionFuture::from(is_first.then(|| client.prefetch_balance(&request.account)));
-        let (position, search) = tokio::join!(client.finish_lookup(request), prepare_pass, estimate_balance).0;
-        self.first_lookup_height.get_or_insert(position.finalized_height);
+        let SearchResult { position, search } =
+            tokio::join!(client.finish_lookup(request), prepare_pass, estimate_balance).0;
+        self.has_skipped_lookup |= search.is_none();
+        let start_height = if search.is_none() { client.get_finalized_height() } else { position.finalized_height };
+        self.first_lookup_height.get_or_insert(start_height);
+        let search = search.unwrap_or_default();
         {
             let mut context = client.sender.lock_context();
             // The look-up covers no more than the blocks at its start.
@@ -238,12 +247,14 @@ impl Driver<'_> {
     /// Any node can prove a deal, so one that this upload has not sent counts as saved only if the file is readable.
     async fn mark_unreadable_deals(&self, deals: &mut [KnownDeal]) {
         let UploadRequest { account, min_sequence, .. } = self.request;
-        if self.has_checked_funds || *min_sequence == STANDALONE_ENTRY_SEQUENCE {
+        if *min_sequence == STANDALONE_ENTRY_SEQUENCE {
             return;
         }
+        let max_foreign_height = self.first_lookup_height.filter(|_| self.has_skipped_lookup);
         for (deal, FoundDeal { volume_id, entry, .. }) in deals.iter_mut().zip(&self.found_deals) {
             if deal.status == DealStatus::Saved
                 && deal.sequence >= *min_sequence
+                && (!self.has_checked_funds || Some(entry.height) <= max_foreign_height)
                 && !Box::pin(self.client.is_deal_readable(*volume_id, entry, account)).await
             {
                 deal.status = DealStatus::Unreadable;
@@ -265,14 +276,15 @@ impl Driver<'_> {
             self.subscription =
                 Some(subscriber.subscribe_to_deal(account_id, deal_id, min_height, &self.pushed_receipt));
         }
-        let funds = match std::mem::replace(&mut self.has_checked_funds, true) {
-            false => {
+        let is_first_send = !std::mem::replace(&mut self.has_checked_funds, true);
+        let funds = match is_first_send {
+            true => {
                 Box::pin(
                     self.client.check_price(&self.request.account, self.request.compute_price(self.client.network())),
                 )
                 .await
             }
-            true => Ok(()),
+            false => Ok(()),
         };
         let (permit, early_transfer) = (self.permit.take(), self.early_transfer.take());
         let pass = match funds {
@@ -289,19 +301,25 @@ impl Driver<'_> {
                 }
                 Box::pin(sender.run_pass(self.request, &self.upload, permit, early_transfer.map(|it| *it))).await
             }
+            // The account may have paid for the file already.
+            Err(_) if std::mem::take(&mut self.has_skipped_lookup) => {
+                self.has_checked_funds = false;
+                return Step::LookUp;
+            }
             Err(refusal) => {
                 let mut pass = self.upload.start_pass(&mut self.client.sender.lock_context());
                 pass.abort_with(UploadError::Refused(refusal));
                 pass
             }
         };
+        let has_foreign_deal = is_first_send && self.has_skipped_lookup && pass.is_already_recorded();
         let (step, is_acknowledged) = self.upload.finish_pass(&mut self.client.sender.lock_context(), pass);
         self.registration.update_deal(|deal| {
             if is_acknowledged && deal.position.is_none() {
                 deal.set_progress(Progress::Sent);
             }
         });
-        step
+        if has_foreign_deal { Step::LookUp } else { step }
     }
 
     async fn wait_for_blocks(&mut self, deal_index: Option<usize>) -> Step {

@@ -51,6 +51,7 @@ struct QueryService {
     blocking_permits: Arc<Semaphore>,
     recovery: recovery::Recovery,
     subscriptions: subscriptions::Subscriptions,
+    lookup_count: crate::metrics::Counter,
 }
 
 /// Starts the tasks that maintain the file index.
@@ -71,6 +72,7 @@ pub fn build_router(context: &Arc<NodeContext>) -> axum::Router {
         trust_path: Mutex::new(TrustPath::for_node(context.clone())),
         recovery: Default::default(),
         subscriptions: subscriptions::Subscriptions::new(&context.metrics),
+        lookup_count: context.metrics.register_counter("lookup_requests", "Requests for the volumes of files"),
         blocking_permits: Arc::new(Semaphore::new(MAX_BLOCKING_QUERIES)),
     }))
 }

@@ -139,6 +139,7 @@ async fn handle_key_owner(service: Service, request: KeyOwnerRequest) -> Result<
 
 pub(super) async fn handle_lookup(service: Service, request: LookupRequest) -> Result<LookupResponse, WireError> {
     check_batch_length("file_ids", &request.file_ids)?;
+    service.lookup_count.inc();
     locate_files(service, request.file_ids, list_locations).await
 }
 

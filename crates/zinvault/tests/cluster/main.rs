@@ -18,6 +18,7 @@ mod history;
 mod honest_operators;
 mod hosts;
 mod integrator;
+mod known_deals;
 mod last_tickets;
 mod load;
 mod lost_files;
