@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use serde::Serialize;
 use zinvault_ledger::deal::DealEntry;
+use zinvault_ledger::declaration::Declaration;
 use zinvault_ledger::ids::{AccountId, Credits, FileId, OperatorId, VolumeId};
 use zinvault_ledger::standby::Protection;
 
@@ -55,9 +56,28 @@ pub enum Availability {
 }
 
 /// A recorded sealed copy of an operator in good standing.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
 pub struct ReplicaStatus {
     pub operator_id: OperatorId,
+    /// `None` if the operator has left the ledger since the copy was read.
+    pub owner_id: Option<AccountId>,
+    #[serde(flatten)]
+    pub declaration: DeclaredFields,
+}
+
+/// What an operator declares about itself, which nobody has checked. An undeclared field is `None`.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize)]
+pub struct DeclaredFields {
+    pub name: Option<String>,
+    pub site: Option<String>,
+    pub region: Option<String>,
+}
+
+impl From<&Declaration> for DeclaredFields {
+    fn from(Declaration { name, site, region }: &Declaration) -> Self {
+        let [name, site, region] = [name, site, region].map(|text| (!text.is_empty()).then(|| text.clone()));
+        Self { name, site, region }
+    }
 }
 
 /// One file as of the last final block.
@@ -157,6 +177,18 @@ impl Client {
         }
     }
 
+    async fn describe_copies(&self, operator_ids: Vec<OperatorId>) -> Result<Vec<ReplicaStatus>, ClientError> {
+        let describe_copy = |operator_id| async move {
+            let operator = self.state.operators.run_query(operator_id).await?;
+            Ok(ReplicaStatus {
+                operator_id,
+                owner_id: operator.as_ref().map(|operator| operator.owner_id),
+                declaration: operator.map(|operator| (&operator.declaration).into()).unwrap_or_default(),
+            })
+        };
+        futures::future::try_join_all(operator_ids.into_iter().map(describe_copy)).await
+    }
+
     /// Lists the current copies of the file of `deal`, from proven ledger state, and tests whether it is readable.
     pub async fn get_deal_status(self: &Arc<Self>, deal: &FileDeal) -> Result<FileStatus, ClientError> {
         let access = Box::pin(self.check_read_access(deal.entry.file_id, None));
@@ -177,6 +209,20 @@ impl Client {
         let copy_ids =
             volume.iter().flat_map(|it| it.list_file_copy_ids(deal.entry.first_chunk..deal.entry.end_chunk()));
         let standbys = volume.iter().flat_map(|volume| volume.list_checked_standbys(deal.entry.end_chunk()));
+        let standby_ids = standbys.map(|standby| standby.operator_id).collect();
+        let copies =
+            futures::future::try_join(self.describe_copies(copy_ids.collect()), self.describe_copies(standby_ids));
+        let find_availability = async {
+            match deal.receipt {
+                None => None,
+                Some(_) if deal.entry.expires_at_ms <= get_current_time_ms() => Some(Availability::Expired),
+                Some(_) if is_withheld => Some(Availability::Withheld),
+                Some(_) if self.probe_segments(&deal.entry, volume.as_ref()).await => Some(Availability::Available),
+                Some(_) => Some(Availability::Unreachable),
+            }
+        };
+        let (availability, copies) = tokio::join!(find_availability, Box::pin(copies));
+        let (replicas, standbys) = copies?;
         let protection =
             match volume.as_ref().filter(|_| deal.receipt.is_some()).and_then(|volume| volume.find_protection()) {
                 // The probe has tried to decode the file. The ledger learns of damage only from a failed audit.
@@ -184,12 +230,12 @@ impl Client {
                 protection => protection,
             };
         Ok(FileStatus {
-            standbys: standbys.map(|standby| ReplicaStatus { operator_id: standby.operator_id }).collect(),
+            standbys,
             protection,
             availability,
             expires_at: availability.map(|_| format_timestamp(deal.entry.expires_at_ms)),
             state: if deal.receipt.is_some() { FileState::Saved } else { FileState::Pending },
-            replicas: copy_ids.map(|operator_id| ReplicaStatus { operator_id }).collect(),
+            replicas,
             volume_id: Some(deal.volume_id),
             ..FileStatus::new_unrecorded(deal.entry.file_id, deal.entry.size)
         })

@@ -44,7 +44,7 @@ pub use chain::read_checkpoint;
 pub use client::Client;
 pub use deal_history::{DealHistory, PastDeals};
 pub use error::{ClientError, SetupError};
-pub use file_status::{Availability, FileDeal, FileState, FileStatus, ReplicaStatus};
+pub use file_status::{Availability, DeclaredFields, FileDeal, FileState, FileStatus, ReplicaStatus};
 pub use history::{FileHistory, HistoryDeal, HistoryEvent};
 pub use log_reader::{AccountState, LocationResult};
 pub use network::Network;

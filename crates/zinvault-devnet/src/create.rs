@@ -1,5 +1,6 @@
 //! Writes the keys, genesis document and configuration files of a new local network.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 
@@ -33,9 +34,10 @@ pub fn create_network(layout: &Layout, settings: &Settings) -> Result<Cluster> {
     let parameters = zinvault_config::parameters::build_parameters(&settings.profile, &settings.set)?;
     settings.check_addresses()?;
     let delay_seed = rand::random::<u32>().into();
+    let owner_keys = create_owners(layout, settings)?;
     let node_indices = (0..settings.operators + settings.observers).into_par_iter();
     let (nodes, founders): (Vec<_>, Vec<_>) = node_indices
-        .map(|index| create_node(layout, settings, index, delay_seed, parameters.seal_rounds))
+        .map(|index| create_node(layout, settings, index, delay_seed, parameters.seal_rounds, &owner_keys))
         .collect::<Result<_>>()?;
     let (clients, account_keys): (Vec<_>, Vec<_>) = (0..settings.clients)
         .into_par_iter()
@@ -106,12 +108,23 @@ fn create_client(layout: &Layout, settings: &Settings, index: u16) -> Result<(Cl
     Ok((ClientInfo { account_id, token, s3_access_key_id, s3_secret_access_key, gateway_index, config }, key))
 }
 
+/// Creates the owners' accounts, and returns the owner's key of each operator.
+fn create_owners(layout: &Layout, settings: &Settings) -> Result<Vec<PublicKey>> {
+    let owner_indices = settings.list_owner_indices()?;
+    let create_owner =
+        |index| Ok((index, create_account(layout, settings, &layout.member_directory("node", index), "owner")?.1));
+    let first_indices = BTreeSet::from_iter(owner_indices.iter().copied());
+    let keys: BTreeMap<_, _> = first_indices.into_par_iter().map(create_owner).collect::<Result<_>>()?;
+    Ok(owner_indices.iter().map(|index| keys[index]).collect())
+}
+
 fn create_node(
     layout: &Layout,
     settings: &Settings,
     index: u16,
     delay_seed: u64,
     seal_rounds: u64,
+    owner_keys: &[PublicKey],
 ) -> Result<(NodeInfo, Option<Founder>)> {
     let directory = layout.member_directory("node", index);
     let [http, p2p] = settings.get_node_endpoints(index);
@@ -148,7 +161,8 @@ fn create_node(
     let founder = match config.role {
         Role::Observer => None,
         Role::Operator => Some(Founder {
-            owner_key: create_account(layout, settings, &directory, "owner")?.1,
+            owner_key: owner_keys[usize::from(index)],
+            declaration: settings.build_declaration(index),
             keys: (&keyring).into(),
             profile: OperatorProfile {
                 p2p_address: p2p.public_address,

@@ -8,6 +8,7 @@ use std::str::FromStr;
 use anyhow::{Context, Result, ensure};
 use clap::{Args, FromArgMatches};
 use serde::{Deserialize, Serialize};
+use zinvault_ledger::declaration::Declaration;
 use zinvault_links::LinkModel;
 
 /// The offset of the first gateway's port from the base port. Nodes skip the range of the gateways.
@@ -22,6 +23,14 @@ pub struct Settings {
     /// Nodes that store files and vote.
     #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u16).range(3..=1000))]
     pub operators: u16,
+    /// Gives the first N operators one owner, the next M another, and so on. Each other operator has its own.
+    #[arg(long, value_delimiter = ',', value_name = "N,M,...")]
+    #[serde(default)]
+    pub owner_sizes: Vec<NonZeroU16>,
+    /// Makes the operators declare names and, in turn, this many sites: operator `i` is in `site-(i mod COUNT)`.
+    #[arg(long, value_name = "COUNT")]
+    #[serde(default)]
+    pub sites: Option<NonZeroU16>,
     /// Nodes that only follow the chain.
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u16).range(..=1000))]
     pub observers: u16,
@@ -152,6 +161,29 @@ impl Settings {
             );
         }
         Ok(())
+    }
+
+    /// Lists, for each operator, the index of the first operator of its owner. That one's directory has the owner's key.
+    pub fn list_owner_indices(&self) -> Result<Vec<u16>> {
+        let operator_count = self.operators;
+        let total: u64 = self.owner_sizes.iter().map(|size| u64::from(size.get())).sum();
+        ensure!(total <= operator_count.into(), "--owner-sizes adds up to {total}, above --operators {operator_count}");
+        let mut owner_indices = Vec::new();
+        for size in &self.owner_sizes {
+            owner_indices.extend(std::iter::repeat_n(owner_indices.len() as u16, size.get().into()));
+        }
+        owner_indices.extend(owner_indices.len() as u16..operator_count);
+        Ok(owner_indices)
+    }
+
+    /// Builds what operator `index` declares.
+    pub fn build_declaration(&self, index: u16) -> Declaration {
+        let build_for_sites = |site_count| Declaration {
+            name: format!("operator-{index}"),
+            site: format!("site-{}", index % site_count),
+            region: "local".to_owned(),
+        };
+        self.sites.map(build_for_sites).unwrap_or_default()
     }
 
     fn count_gateways_per_host(&self) -> u16 {

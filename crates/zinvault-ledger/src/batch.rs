@@ -117,7 +117,9 @@ impl Batch {
                 checks
             }
             Self::Account(signed) => match &signed.body.action {
-                AccountAction::RegisterOperator { keys, .. } | AccountAction::RotateOperatorKeys { keys, .. } => {
+                AccountAction::RegisterOperator { keys, .. }
+                | AccountAction::RegisterDeclaredOperator { keys, .. }
+                | AccountAction::RotateOperatorKeys { keys, .. } => {
                     vec![signed.to_check(network_id), keys.to_check(network_id, &signed.body.account_id)]
                 }
                 _ => vec![signed.to_check(network_id)],
@@ -194,6 +196,12 @@ fn validate_account_action(action: &AccountAction) -> Result<(), FormatError> {
         AccountAction::DemandAudit(demand) => validate_demand(demand),
         AccountAction::RegisterOperator { keys, profile } => keys.keys.validate().and(profile.validate_format()),
         AccountAction::UpdateOperator { profile, .. } => profile.validate_format(),
+        AccountAction::RegisterDeclaredOperator { keys, profile, declaration } => {
+            keys.keys.validate().and(profile.validate_format()).and(declaration.validate_format())
+        }
+        AccountAction::UpdateDeclaredOperator { profile, declaration, .. } => {
+            profile.validate_format().and(declaration.validate_format())
+        }
         AccountAction::RotateOperatorKeys { keys, .. } => keys.keys.validate(),
         AccountAction::ApproveChanges { changes, .. } => {
             changes.0.keys().try_for_each(|name| check_length("parameter name", name.len(), 1, MAX_TEXT_LENGTH))

@@ -25,6 +25,8 @@ pub enum FormatError {
     WrongLength { field: &'static str, length: usize, min: usize, max: usize },
     #[error("{field} is {value}, expected {min} to {max}")]
     OutOfRange { field: &'static str, value: u64, min: u64, max: u64 },
+    #[error("{field} has a control or invisible character, or a space at one end")]
+    UnprintableText { field: &'static str },
     #[error("{field} has a duplicate entry")]
     Duplicate { field: &'static str },
     #[error("{field} is not in increasing order")]

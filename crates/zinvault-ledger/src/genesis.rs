@@ -9,6 +9,7 @@ use crate::batch::{check_distinct, check_length};
 use crate::codec::hash_value;
 use crate::crypto::PublicKey;
 use crate::deal::{DealEntry, VolumePrefix};
+use crate::declaration::Declaration;
 use crate::error::{FormatError, ensure};
 use crate::ids::{AccountId, Credits, FileId, NetworkId, OperatorId, REPLICA_COUNT, VolumeId};
 use crate::light::TrustedVoters;
@@ -37,6 +38,8 @@ pub enum GenesisError {
     WrongFileId { found: FileId, expected: FileId },
     #[error("balances, bonds and the founding file's price exceed 2^64 credits")]
     SupplyOverflow,
+    #[error("a founder declares a name, a site or a region, which protocol version {version} does not have")]
+    UnsupportedDeclaration { version: ProtocolVersion },
 }
 
 /// The file whose copies yield the first tickets.
@@ -64,6 +67,10 @@ pub struct Founder {
     pub owner_key: PublicKey,
     pub keys: OperatorKeys,
     pub profile: OperatorProfile,
+    /// The network id covers it separately, so that documents without one keep their ids.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Declaration::is_empty")]
+    pub declaration: Declaration,
 }
 
 impl Founder {
@@ -173,6 +180,9 @@ impl Genesis {
             founder.keys.validate()?;
             founder.profile.validate_format()?;
             founder.profile.validate_limits(&self.parameters)?;
+            founder.declaration.validate_format()?;
+            let is_supported = founder.declaration.is_empty() || self.parameters.rules().spreads_copies;
+            ensure!(is_supported, GenesisError::UnsupportedDeclaration { version: self.version });
         }
         let node_keys = self.founders.iter().flat_map(|founder| [founder.keys.signing_key, founder.keys.transport_key]);
         check_distinct("founders", node_keys)?;
@@ -202,6 +212,10 @@ impl Genesis {
 
     /// Computes the network id. It hashes the whole document.
     pub fn compute_network_id(&self) -> NetworkId {
+        let declarations = Vec::from_iter(self.founders.iter().map(|founder| &founder.declaration));
+        if !declarations.iter().all(|declaration| declaration.is_empty()) {
+            return hash_value("declared-genesis", &(self, declarations));
+        }
         let Some(genesis) = self.to_version1() else { return hash_value("genesis", self) };
         let rules = genesis.parameters.list_enabled_rules();
         if rules.is_empty() { hash_value("genesis", &genesis) } else { hash_value("genesis", &(genesis, rules)) }

@@ -170,10 +170,12 @@ define_layouts! {
             queue_cursors: Default::default(),
             volume_queue: Default::default(),
             expiry_lag_ms: 0,
+            moves: Default::default(),
         }
         version4 adds { expiry_lag_ms }
         version5 adds {
             deferred_work,
+            moves,
         }
     }
 
@@ -221,10 +223,13 @@ define_layouts! {
             suspension_ms: 0,
             disruption_refill_ms: 0,
             long_term_estimate: Default::default(),
+            declaration: Default::default(),
+            placement: Default::default(),
         }
         version4 adds { long_term_estimate }
         version5 adds {
             suspension_ms,
+            declaration, placement,
         }
     }
 
@@ -363,6 +368,9 @@ define_unchanged! {
     VecDeque<(Hash, Height)>, BTreeMap<AccountId, Credits>, [RecordedSeal; REPLICA_COUNT], [bool; REPLICA_COUNT],
     (Hash, Height), (OperatorId, OperatorId), [Option<PublicKey>; 4],
     crate::ids::DealId,
+    crate::declaration::Declaration,
+    crate::declaration::Placement,
+    crate::transition::Moves,
     crate::parameters::Parameters,
     crate::proposal::Proposal,
     crate::state::Clock,

@@ -12,6 +12,7 @@ pub mod chunk_proof;
 pub mod codec;
 pub mod crypto;
 pub mod deal;
+pub mod declaration;
 pub mod error;
 mod founding_ticket;
 pub mod genesis;

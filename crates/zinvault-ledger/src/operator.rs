@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::batch::{MAX_TEXT_LENGTH, check_length};
 use crate::crypto::{Keyring, PublicKey, VrfPublicKey};
 use crate::deal::VolumePrefix;
+use crate::declaration::{Declaration, Placement};
 use crate::error::{FormatError, ensure};
 use crate::ids::{AccountId, Credits, Height, OperatorId, Tick, VolumeId};
 use crate::parameters::Parameters;
@@ -226,6 +227,11 @@ pub struct Operator {
     pub stalled_repair_count: u32,
     /// The ledger time at which the operator's budget for false alarms of a failure is full again.
     pub disruption_refill_ms: u64,
+    #[borsh(skip)]
+    pub declaration: Declaration,
+    #[borsh(skip)]
+    #[serde(skip)]
+    pub placement: Placement,
 }
 
 impl Operator {
@@ -281,7 +287,14 @@ impl Operator {
             demand_close_height: 0,
             stalled_repair_count: 0,
             disruption_refill_ms: 0,
+            declaration: Declaration::default(),
+            placement: Placement::default(),
         }
+    }
+
+    /// Gives a new operator its declaration, whose site counts at once.
+    pub(crate) fn with_declaration(self, declaration: &Declaration) -> Self {
+        Self { declaration: declaration.clone(), placement: Placement::new(declaration), ..self }
     }
 
     /// Returns the request for a heartbeat that the operator has yet to answer, unless it is suspended already.

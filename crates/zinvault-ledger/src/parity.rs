@@ -303,7 +303,26 @@ impl State {
         })
     }
 
-    /// Lists the operators that, as replacements in `volume`, could give three volumes of a group the same holders.
+    /// Lists the operators that, beside the two `staying_ids`, would give three volumes of a group the holders of `volume`.
+    pub(crate) fn list_repeating_operators(&self, volume: &Volume, staying_ids: &[OperatorId]) -> Vec<OperatorId> {
+        if staying_ids.len() < REPLICA_COUNT - 1 {
+            return Vec::new();
+        }
+        let mask = staying_ids.iter().fold(0, |mask, operator_id| mask | get_operator_bit(operator_id));
+        let mut repeating_ids = Vec::new();
+        for group_id in volume.list_group_ids() {
+            let suspects = self.list_group_summaries(group_id).filter(|it| it.replica_mask & mask == mask);
+            let others = suspects.filter(|it| it.id != volume.id).filter_map(|it| self.get_volume(it.id));
+            let others = others.filter(|other| staying_ids.iter().all(|id| other.find_replica(id).is_some()));
+            let mut operator_ids = Vec::from_iter(others.flat_map(|it| &it.replicas).map(|it| it.operator_id));
+            operator_ids.sort_unstable();
+            let runs = operator_ids.chunk_by(PartialEq::eq);
+            repeating_ids.extend(runs.filter(|run| run.len() >= SHARD_COUNT).map(|run| run[0]));
+        }
+        repeating_ids
+    }
+
+    /// Version 4's estimate of [`Self::list_repeating_operators`], which also counts the triples of outgoing holders.
     pub(crate) fn list_correlated_operators(&self, volume: &Volume) -> Vec<OperatorId> {
         let mut operator_ids = Vec::new();
         let may_be_correlated = |other: &&VolumeSummary| {

@@ -12,6 +12,7 @@ use crate::chunk_proof::{ChunkProof, ReplicaVersion};
 use crate::codec::hash_value;
 use crate::crypto::{Keyring, PublicKey, Signature, SignatureCheck, SigningDigest};
 use crate::deal::{Deal, SignedDeal, VolumePrefix};
+use crate::declaration::Declaration;
 use crate::ids::{AccountId, Credits, FileId, NetworkId, OperatorId, REPLICA_COUNT, VolumeId};
 use crate::obligation::ObligationId;
 use crate::operator::{OperatorKeys, OperatorProfile};
@@ -395,6 +396,18 @@ pub enum AccountAction {
     },
     /// Changes only the nonce, which invalidates every pending record with that nonce.
     ConsumeNonce,
+    /// `RegisterOperator` with a declaration.
+    RegisterDeclaredOperator {
+        keys: ProvenKeys,
+        profile: OperatorProfile,
+        declaration: Declaration,
+    },
+    /// `UpdateOperator` that also replaces the declaration. A changed site counts after `notice_ms`.
+    UpdateDeclaredOperator {
+        operator_id: OperatorId,
+        profile: OperatorProfile,
+        declaration: Declaration,
+    },
 }
 
 /// An [`AccountAction`].

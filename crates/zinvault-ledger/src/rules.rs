@@ -143,6 +143,13 @@ define_rules! {
     /// Whether expiry follows a step of the timestamps only as ledger time passes. See [`State::get_expiry_time_ms`].
     pub(crate) delays_expiry_after_steps: bool = false => false => true;
 
+    // Placement
+    /// Whether operators may have a [`crate::declaration::Declaration`], and a volume's copies avoid equal owners and sites.
+    pub spreads_copies: bool = false, version5 = true;
+    /// Whether a replacement waits for an operator that repeats no triple of a parity group, and a repeated triple ends the
+    /// coverage only of the volumes that have it.
+    pub(crate) isolates_repeated_triples: bool = false, version5 = true;
+
     // Blocks and votes
     /// Whether blocks follow each other as fast as they travel, so that a round trip between operators spans several.
     pub has_fast_blocks: bool = false => false;

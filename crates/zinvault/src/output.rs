@@ -44,3 +44,14 @@ mod tests {
         assert_eq!(super::format_error(&error), "put failed: cannot write: disk full");
     }
 }
+
+/// Formats the end of an operator's line. The text is quoted, so that it cannot pass for another field.
+pub fn format_declaration(
+    zinvault_client::DeclaredFields { name, site, region }: &zinvault_client::DeclaredFields,
+) -> String {
+    let fields = [("name", name), ("site", site), ("region", region)];
+    let fields =
+        fields.iter().filter_map(|(field, text)| Some(format!("{field} {}", serde_json::json!(text.as_ref()?))));
+    let fields = Vec::from_iter(fields).join(", ");
+    if fields.is_empty() { fields } else { format!("  declares {fields}") }
+}

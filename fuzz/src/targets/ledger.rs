@@ -5,7 +5,7 @@ use zinvault_ledger::block::Block;
 use zinvault_ledger::error::FormatError;
 use zinvault_ledger::records::{AccountAction, AuditDemand, BadChunkReport, OperatorAction, ProvenKeys};
 use zinvault_ledger::state::State;
-use zinvault_ledger::test_utils::{TestChain, build_profile, derive_operator_keyring};
+use zinvault_ledger::test_utils::{TestChain, build_declaration, build_profile, derive_operator_keyring};
 use zinvault_ledger::transition::{BlockTemplate, apply_block};
 
 use super::Case;
@@ -42,6 +42,8 @@ fn sign_actions(chain: &TestChain) -> Vec<VerifiedBatch> {
         AccountAction::DemandAudit(AuditDemand { volume_id: 0, holder_id, positions: vec![0] }),
         AccountAction::RegisterOperator { keys: prove_keys(), profile: build_profile(OPERATOR_COUNT) },
         AccountAction::UpdateOperator { operator_id, profile: build_profile(OPERATOR_COUNT) },
+        AccountAction::RegisterDeclaredOperator { keys: prove_keys(), profile: build_profile(OPERATOR_COUNT), declaration: build_declaration(0) },
+        AccountAction::UpdateDeclaredOperator { operator_id, profile: build_profile(OPERATOR_COUNT), declaration: build_declaration(1) },
         AccountAction::RotateOperatorKeys { operator_id, keys: prove_keys() },
         AccountAction::ExitOperator { operator_id },
     ];

@@ -72,6 +72,18 @@ impl Client {
         self.light_client.fetch_operator(operator_id).await
     }
 
+    /// Reads the proven entries of all operators, in order of registration.
+    ///
+    /// No proof shows that the list is complete, but a node cannot omit an operator of the client's directory.
+    pub async fn list_operators(&self) -> Result<Vec<Operator>, ClientError> {
+        self.light_client.refresh_directory().await?;
+        let known_ids = self.light_client.directory.get_operator_urls().into_keys().take(crate::wire::MAX_BATCH_LENGTH);
+        let mut operators =
+            Vec::from_iter(self.light_client.fetch_operators(known_ids.collect(), true).await?.into_values());
+        operators.sort_unstable_by_key(|operator| operator.registration_index);
+        Ok(operators)
+    }
+
     /// Lets later reads of accounts succeed without a quorum of operators, so that they may return an old state.
     ///
     /// An operator needs this to record its new URL while too few others are reachable at theirs.

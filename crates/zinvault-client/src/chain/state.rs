@@ -44,6 +44,7 @@ pub(crate) struct StateReader {
     /// From a near node, and without a quorum's word that no later block is final.
     pub unconfirmed_accounts: Batcher<AccountId, AccountEntry>,
     pub volumes: Batcher<VolumeId, Option<Volume>>,
+    pub operators: Batcher<OperatorId, Option<Operator>>,
     pub orders: OrderReader,
 }
 
@@ -51,10 +52,11 @@ impl StateReader {
     /// Spawns the batching tasks.
     pub fn spawn(light_client: &Arc<LightClient>) -> Self {
         let (account_client, volume_client) = (light_client.clone(), light_client.clone());
-        let near_client = light_client.clone();
+        let (near_client, operator_client) = (light_client.clone(), light_client.clone());
         Self {
             unconfirmed_accounts: Batcher::spawn(move |batch| read_unconfirmed_accounts(near_client.clone(), batch)),
             orders: OrderReader::spawn(light_client),
+            operators: Batcher::spawn(move |batch| read_operators(operator_client.clone(), batch)),
             accounts: Batcher::spawn(move |batch| read_accounts(account_client.clone(), batch)),
             volumes: Batcher::spawn(move |batch| read_volumes(volume_client.clone(), batch)),
         }
@@ -117,6 +119,12 @@ async fn read_volumes(light_client: Arc<LightClient>, batch: Batch<VolumeId, Opt
     let result = light_client
         .fetch_state(request, |header, response| verify_entries(&header.state_root, &ids, &response.volumes));
     send_results(batch, &ids, result.await);
+}
+
+async fn read_operators(light_client: Arc<LightClient>, batch: Batch<OperatorId, Option<Operator>>) {
+    let ids = list_distinct_keys(&batch);
+    let result = light_client.fetch_operators(ids.clone(), false).await;
+    send_results(batch, &ids, result.map(|mut operators| ids.iter().map(|id| operators.remove(id)).collect()));
 }
 
 pub(crate) fn list_distinct_keys<K: Copy + Ord, V>(batch: &Batch<K, V>) -> Vec<K> {
@@ -219,12 +227,26 @@ impl LightClient {
 
     /// Reads one operator.
     pub async fn fetch_operator(&self, operator_id: OperatorId) -> Result<Option<Operator>, ClientError> {
-        let request = StateRequest { operator_ids: vec![operator_id], ..StateRequest::default() };
-        let verify_proof = |Header { state_root, .. }: &Header, response: &StateResponse| {
-            let (_, proof) = response.operators.first().ok_or(CallError::from_invalid("the proof is missing"))?;
-            Ok(proof.verify(state_root, &operator_id).map_err(CallError::from_invalid)?.cloned())
+        Ok(self.fetch_operators(vec![operator_id], false).await?.remove(&operator_id))
+    }
+
+    /// Reads those of `operator_ids` that exist. With `include_all_operators`, a node adds all others, or claims to.
+    pub async fn fetch_operators(
+        &self,
+        operator_ids: Vec<OperatorId>,
+        include_all_operators: bool,
+    ) -> Result<BTreeMap<OperatorId, Operator>, ClientError> {
+        let request = StateRequest { operator_ids: operator_ids.clone(), include_all_operators, ..Default::default() };
+        let verify_proofs = |Header { state_root, .. }: &Header, response: &StateResponse| {
+            let (mut operators, mut missing_ids) = (BTreeMap::new(), BTreeSet::from_iter(&operator_ids));
+            for (operator_id, proof) in &response.operators {
+                let operator = proof.verify(state_root, operator_id).map_err(CallError::from_invalid)?;
+                operators.extend(operator.map(|operator| (*operator_id, operator.clone())));
+                missing_ids.remove(operator_id);
+            }
+            missing_ids.is_empty().then_some(operators).ok_or(CallError::from_invalid("the proof is missing"))
         };
-        self.fetch_state(request, verify_proof).await
+        self.fetch_state(request, verify_proofs).await
     }
 
     /// Returns `volume` without the copies of suspended operators, which the ledger may mark only minutes later.

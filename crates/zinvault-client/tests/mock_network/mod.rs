@@ -165,7 +165,7 @@ fn make_genesis(listeners: &[TcpListener], time_unit_ms: u64) -> Genesis {
             capacity_bytes: 1 << 30,
             sealing_rate: 1 << 20,
         };
-        Founder { owner_key: keyring.public_key(), keys: (&keyring).into(), profile }
+        Founder { owner_key: keyring.public_key(), keys: (&keyring).into(), profile, declaration: Default::default() }
     };
     Genesis {
         version: zinvault_ledger::version::PROTOCOL_VERSION,

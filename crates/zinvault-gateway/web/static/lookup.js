@@ -1,7 +1,15 @@
 /** @file Shows one file: whether it can be read now, its copies and its history. */
 
 import { ApiError, fetchJson, listFiles, sleep } from "./api.js";
-import { createActionBar, createElement, createFieldList, createIdLabel, createNotice, getElement } from "./dom.js";
+import {
+  createActionBar,
+  createElement,
+  createFieldList,
+  createIdLabel,
+  createNote,
+  createNotice,
+  getElement,
+} from "./dom.js";
 import { createDownloadButtons, deriveFileName, readFirstBytes } from "./download.js";
 import { createErrorNotice, toApiError } from "./errors.js";
 import { formatDate, formatSize } from "./format.js";
@@ -10,7 +18,7 @@ import { isArchivePaused } from "./network.js";
 import { ResultArea } from "./result-area.js";
 import { session } from "./session.js";
 
-/** @import { FileStatus } from "./api.js" */
+/** @import { FileStatus, Replica } from "./api.js" */
 
 const REPLICA_COUNT = 3;
 const REFRESH_INTERVAL_MS = 5000;
@@ -54,7 +62,21 @@ function describeCopies({ state, replicas, availability }, readError) {
   if (readError?.code === "unavailable") return "None can be reached";
   if (isArchivePaused()) return "Not known while the archive is paused";
   const text = `${replicas.length} of ${REPLICA_COUNT} on record`;
-  return replicas.length < REPLICA_COUNT ? `${text}. The archive replaces missing copies by itself.` : text;
+  if (replicas.length < REPLICA_COUNT) return `${text}. The archive replaces missing copies by itself.`;
+  const ownerCount = new Set(replicas.map((replica) => replica.owner_id ?? replica.operator_id)).size;
+  return ownerCount < replicas.length ? `${text}. Some of their operators have the same owner.` : text;
+}
+
+/**
+ * Each declared text is isolated, so that its writing direction cannot reorder its neighbors.
+ * @param {Replica} replica
+ */
+function describeOperator({ operator_id, name, site, region }) {
+  const fields = Object.entries({ name, site, region }).flatMap(([field, text]) =>
+    text ? [", ", `${field} “`, createElement("bdi", {}, text), "”"] : [],
+  );
+  const declaration = fields.length > 0 ? [createNote("Declares ", ...fields.slice(1))] : [];
+  return createElement("div", {}, createIdLabel(operator_id), ...declaration);
 }
 
 /**
@@ -85,7 +107,8 @@ async function describeFile(fileId, signal) {
     Size: formatSize(status.size),
     "Paid until": status.expires_at && formatDate(status.expires_at),
     Copies: describeCopies(status, readError),
-    "Operators on record": status.replicas.map((replica) => createIdLabel(replica.operator_id)),
+    "Operators on record": status.replicas.map(describeOperator),
+    "Further copies": status.standbys?.map(describeOperator),
   });
   const summary = `${verdict.querySelector("p")?.textContent} ${fields.textContent}`;
   if (status.state === "pending") return { summary, buildView: () => [verdict, fields] };

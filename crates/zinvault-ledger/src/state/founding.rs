@@ -65,6 +65,7 @@ impl State {
                 active_capacity_bytes: founder.profile.capacity_bytes,
                 has_founder_weight: true,
                 ..Operator::new(index, owner_id, founder.keys, founder.profile.clone(), &genesis.parameters, 0)
+                    .with_declaration(&founder.declaration)
             };
             self.operators.insert(operator.id, operator);
         }

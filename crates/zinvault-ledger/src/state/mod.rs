@@ -116,6 +116,8 @@ pub(crate) struct Globals {
     /// See [`State::get_expiry_time_ms`].
     #[borsh(skip)]
     pub(crate) expiry_lag_ms: u64,
+    #[borsh(skip)]
+    pub(crate) moves: crate::transition::Moves,
 }
 
 /// The ledger after the block `tip_hash`.

@@ -19,6 +19,7 @@ use crate::chunk_proof::ReplicaVersion;
 use crate::codec::hash_value;
 use crate::crypto::Keyring;
 use crate::deal::VolumePrefix;
+use crate::declaration::Declaration;
 use crate::genesis::{Founder, FoundingFile, Genesis, GenesisAccount, Treasury};
 use crate::ids::{AccountId, CHUNK_BYTES, Credits, OperatorId, Tick};
 use crate::operator::OperatorProfile;
@@ -75,12 +76,18 @@ pub fn build_profile(index: usize) -> OperatorProfile {
     }
 }
 
+/// Builds a declaration of the site with `site_index`.
+pub fn build_declaration(site_index: usize) -> Declaration {
+    Declaration { name: "An operator".to_owned(), site: format!("site-{site_index}"), region: "Somewhere".to_owned() }
+}
+
 /// Builds a valid genesis document from the derived keys.
 pub fn build_genesis(parameters: Parameters, operator_count: usize, account_count: usize) -> Genesis {
     let build_founder = |index| Founder {
         owner_key: derive_owner_keyring(index).public_key(),
         keys: (&derive_operator_keyring(index)).into(),
         profile: build_profile(index),
+        declaration: Default::default(),
     };
     let build_account =
         |index| GenesisAccount { key: derive_account_keyring(index).public_key(), balance: INITIAL_BALANCE };

@@ -3,6 +3,7 @@
 use super::Transition;
 use crate::balance::BalanceCause;
 use crate::crypto::PublicKey;
+use crate::declaration::Declaration;
 use crate::error::{BatchError, ensure};
 use crate::ids::{AccountId, OperatorId};
 use crate::obligation::Demander;
@@ -50,7 +51,18 @@ impl Transition<'_> {
                 self.apply_demand(Demander::Account(account_id), demand, self.height())?;
             }
             AccountAction::RegisterOperator { keys, ref profile } => {
-                self.register_operator(account_id, keys.keys, profile)?;
+                self.register_operator(account_id, keys.keys, profile, &Declaration::default())?;
+            }
+            AccountAction::RegisterDeclaredOperator { keys, ref profile, ref declaration } => {
+                self.register_operator(account_id, keys.keys, profile, declaration)?;
+            }
+            AccountAction::UpdateDeclaredOperator { operator_id, ref profile, ref declaration } => {
+                self.authorize_owner(account_id, operator_id)?;
+                self.update_operator(account_id, &operator_id, profile)?;
+                let (height, now_ms, notice_ms) = (self.height(), self.now_ms(), self.parameters.notice_ms);
+                let operator = self.get_operator_mut(&operator_id);
+                operator.placement.change_site(declaration, height, now_ms, notice_ms);
+                operator.declaration.clone_from(declaration);
             }
             AccountAction::UpdateOperator { operator_id, ref profile } => {
                 self.authorize_owner(account_id, operator_id)?;
@@ -117,11 +129,13 @@ impl Transition<'_> {
         owner_id: AccountId,
         keys: OperatorKeys,
         profile: &OperatorProfile,
+        declaration: &Declaration,
     ) -> Result<(), BatchError> {
         profile.validate_limits(self.parameters)?;
         self.check_keys_unused(&keys)?;
         let index = self.state.globals.registration_count;
-        let operator = Operator::new(index, owner_id, keys, profile.clone(), self.parameters, self.now_ms());
+        let operator = Operator::new(index, owner_id, keys, profile.clone(), self.parameters, self.now_ms())
+            .with_declaration(declaration);
         self.debit_account(&owner_id, operator.bond, BalanceCause::Bond)?;
         self.state.globals.registration_count += 1;
         self.outcomes.push(Outcome::OperatorRegistered { operator_id: operator.id });

@@ -1,9 +1,11 @@
 //! Fair queuing: how operators are drawn, and who holds a new volume.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 
 use super::Transition;
 use super::capacity::SpaceUse;
+use super::placement::{CopyRole, FailureDomains};
 use crate::ids::{OperatorId, REPLICA_COUNT, VolumeId};
 use crate::operator::Operator;
 use crate::outcome::Outcome;
@@ -19,9 +21,11 @@ const MIN_BAND_WIDTH: usize = 4;
 const MAX_DRAW_ATTEMPTS: usize = 256;
 /// One in this many new volumes reserves a position for an operator that is behind.
 const CATCH_UP_INTERVAL: u32 = 4;
+/// From this many open volumes on, a new one waits for the free slots of operators with distinct owners and sites.
+pub(super) const MIN_OPEN_VOLUMES: usize = 4;
 
 /// What assignment needs to know of an assignable operator.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(crate) struct Candidate {
     pub(crate) id: OperatorId,
     registration_index: u32,
@@ -38,6 +42,9 @@ pub(crate) struct Candidate {
     pub(crate) is_unreliable: bool,
     /// Whether a request for its heartbeat is open.
     pub(crate) must_resume: bool,
+    pub(crate) domains: FailureDomains,
+    /// Follows `Placement::draw_balances`.
+    pub(super) draw_balances: Cell<[i8; 2]>,
 }
 
 /// Finds the median queue position by capacity among pairs of position and capacity, or a higher one where that
@@ -131,6 +138,8 @@ impl Transition<'_> {
             backlog_bytes: operator.usage.backlog_bytes,
             sealing_rate: operator.profile.sealing_rate,
             must_resume: operator.must_resume(),
+            domains: self.get_failure_domains(operator),
+            draw_balances: operator.placement.draw_balances.into(),
             is_unreliable: self.now_ms() < operator.probation_end_ms || self.unresponsive_ids.contains(&operator.id),
         }
     }
@@ -172,15 +181,19 @@ impl Transition<'_> {
         let median_frozen_count = find_weighted_median(frozen_counts.collect(), REPLICA_COUNT);
         let count_frozen = |candidate: &Candidate| candidate.frozen_slot_count.saturating_sub(median_frozen_count);
         band.retain(|candidate| count_frozen(candidate) < count_slots(candidate));
+        let mut alternatives = band.clone();
         let reference = restrict_to_band(&mut band);
-        band.retain(|candidate| {
+        let has_free_slot = |candidate: &&Candidate| {
             let limit = count_slots(candidate) + self.count_catch_up_slots(candidate, reference);
             candidate.open_volume_count + count_frozen(candidate)
                 < limit.min(target_count / 2).max(count_slots(candidate))
-        });
+        };
+        band.retain(has_free_slot);
+        alternatives.retain(has_free_slot);
         let is_needed = (self.state.count_open_volumes() as u64) < target_count + catch_up_count
             || band.iter().any(|candidate| candidate.open_volume_count == 0);
-        if !is_needed || band.len() < REPLICA_COUNT {
+        let may_wait = self.state.count_open_volumes() >= MIN_OPEN_VOLUMES;
+        if !is_needed || band.len() < REPLICA_COUNT || may_wait && !self.has_allowed_triple(&alternatives) {
             return None;
         }
         // Only the first holder is drawn from those without an open volume, who may all come from one closed volume.
@@ -193,13 +206,19 @@ impl Transition<'_> {
         let lagging_ids = BTreeSet::from_iter(lagging.map(|candidate| candidate.id));
         let mut has_reserved_position =
             self.state.rules().has_upload_order && self.state.next_volume_id().is_multiple_of(CATCH_UP_INTERVAL);
-        for (index, holder_id) in holder_ids.iter_mut().enumerate() {
+        for index in 0..REPLICA_COUNT {
             if has_reserved_position && index == REPLICA_COUNT - 1 {
                 prefer_candidates(&mut choices, 1, |candidate| lagging_ids.contains(&candidate.id));
             }
-            *holder_id = self.draw_candidate(&choices, reference)?;
-            has_reserved_position &= !lagging_ids.contains(holder_id);
-            band.retain(|candidate| candidate.id != *holder_id);
+            let drawn_id = self.draw_candidate(&choices, reference)?;
+            let peers = self.list_peer_copies(CopyRole::Holder, holder_ids[..index].iter().copied());
+            let holder = self.place_copy(drawn_id, &peers, &band, &alternatives);
+            if may_wait && !self.is_placement_allowed(&peers, holder.domains) {
+                return None;
+            }
+            holder_ids[index] = holder.id;
+            has_reserved_position &= !lagging_ids.contains(&holder.id);
+            band.retain(|candidate| candidate.id != holder.id);
             choices.clone_from(&band);
         }
         Some(holder_ids)

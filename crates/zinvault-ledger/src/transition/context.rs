@@ -41,6 +41,7 @@ pub(crate) struct Transition<'a> {
     pub(crate) dirty_volume_ids: BTreeSet<VolumeId>,
     /// The silent operators of a mass failure, which assignment avoids.
     pub(crate) unresponsive_ids: BTreeSet<OperatorId>,
+    pub(super) dominant_domains: std::cell::OnceCell<super::placement::DominantDomains>,
     body_size: BodySize,
 }
 
@@ -59,6 +60,7 @@ impl<'a> Transition<'a> {
             is_timestamp_unknown,
             dirty_volume_ids,
             unresponsive_ids,
+            dominant_domains: Default::default(),
             body_size,
         }
     }
@@ -116,6 +118,7 @@ impl<'a> Transition<'a> {
         activation: Option<&Activation>,
         batches: &[VerifiedBatch],
     ) -> (Header, AppliedBlock) {
+        self.advance_moves();
         self.update_volume_queue();
         let short_volume_ids = self.reconcile_volumes();
         self.assign_copies(short_volume_ids);

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use super::group_selection::has_repeated_triple;
+use super::group_selection::list_repeated_volumes;
 use super::{Transition, build_saved_proofs, to_recorded_seal};
 use crate::ids::{Credits, REPLICA_COUNT, VolumeId};
 use crate::outcome::Outcome;
@@ -26,6 +26,8 @@ enum CoverageChange {
     /// The group is unsound before its shards are sealed.
     Abandon,
     End,
+    /// The loss of their holders would erase too many volumes. Any other member still survives the loss of its own.
+    EndFor(Vec<VolumeId>),
 }
 
 /// The members that have left for other groups. The rest can be merged, and the shards go with the last.
@@ -45,26 +47,35 @@ fn find_coverage_change(state: &State, group_id: VolumeId, member_count: usize) 
     let volumes = Vec::from_iter(state.list_group_summaries(group_id));
     let is_pending = volumes.iter().any(|volume| volume.sealing_group_id == Some(group_id));
     let is_sealed = volumes.iter().all(|volume| !volume.is_shard || volume.has_all_good_copies);
-    match (is_group_sound(state, &volumes, member_count), is_pending) {
+    let (is_sound, mut repeated_ids) =
+        (is_group_sound(state, &volumes, member_count), find_repeated_ids(state, &volumes));
+    if is_sound && !is_pending && state.rules().isolates_repeated_triples {
+        let is_covering = |coverage: Coverage| coverage.group_id == group_id && !coverage.has_lapsed;
+        repeated_ids.retain(|&id| state.get_volume(id).and_then(|it| it.parity.coverage).is_some_and(is_covering));
+        return (!repeated_ids.is_empty()).then_some(CoverageChange::EndFor(repeated_ids));
+    }
+    match (is_sound && repeated_ids.is_empty(), is_pending) {
         (true, _) => (is_pending && is_sealed).then_some(CoverageChange::Start),
         (false, true) => Some(CoverageChange::Abandon),
         (false, false) => Some(CoverageChange::End),
     }
 }
 
-/// Returns whether a group has all its `volumes`, a holder for each shard and no three with the same holders, and can
-/// still decode one more member.
+/// Returns whether a group has all its `volumes` and a holder for each shard, and can still decode one more member.
 fn is_group_sound(state: &State, volumes: &[&VolumeSummary], member_count: usize) -> bool {
     let (members, shards) = volumes.split_at(member_count.min(volumes.len()));
-    // Equal holders have equal masks, so nearly no volume has to be decoded.
+    shards.len() == SHARD_COUNT
+        && shards.iter().all(|shard| shard.has_holder_in_good_standing)
+        && members.iter().filter(|member| member.is_lost).count() <= state.rules().max_lost_members
+}
+
+/// Does [`list_repeated_volumes`]. Equal holders have equal masks, so nearly no volume has to be decoded.
+fn find_repeated_ids(state: &State, volumes: &[&VolumeSummary]) -> Vec<VolumeId> {
     let has_repeated_mask = |volume: &&&VolumeSummary| {
         volumes.iter().filter(|other| other.holder_mask == volume.holder_mask).count() > SHARD_COUNT
     };
     let suspects = volumes.iter().filter(has_repeated_mask).filter_map(|volume| state.get_volume(volume.id));
-    shards.len() == SHARD_COUNT
-        && shards.iter().all(|shard| shard.has_holder_in_good_standing)
-        && members.iter().filter(|member| member.is_lost).count() <= state.rules().max_lost_members
-        && !has_repeated_triple(&Vec::from_iter(suspects))
+    list_repeated_volumes(&Vec::from_iter(suspects))
 }
 
 /// Returns `None` if the group's first shard already states its departures.
@@ -111,6 +122,7 @@ impl Transition<'_> {
                 Some(CoverageChange::Start) => group_ids.extend(self.start_coverage(group_id, &members)),
                 Some(CoverageChange::Abandon) => members.iter().for_each(|it| self.requeue_member(it.volume_id)),
                 Some(CoverageChange::End) => members.iter().for_each(|it| self.end_coverage(group_id, it.volume_id)),
+                Some(CoverageChange::EndFor(ids)) => ids.into_iter().for_each(|id| self.end_coverage(group_id, id)),
             }
             match find_departures(&self.state, group_id, &members) {
                 None => {}

@@ -7,6 +7,7 @@ use zinvault_seal::Hash;
 
 use super::Transition;
 use super::assignment::{Candidate, prefer_candidates, restrict_to_band};
+use super::placement::CopyRole;
 use super::seals::compute_sealing_ms;
 use crate::codec::hash_value;
 use crate::deal::{DealEntry, VolumePrefix};
@@ -129,8 +130,17 @@ impl Transition<'_> {
         let is_eligible = |it: &&Candidate| it.free_bytes >= shard_size && !excluded_ids.contains(&it.id);
         let mut choices = Vec::from_iter(candidates.iter().filter(is_eligible));
         prefer_candidates(&mut choices, 1, |candidate| !candidate.is_unreliable);
-        let reference = restrict_to_band(&mut choices);
-        let Some(operator_id) = self.draw_candidate(&choices, reference) else { return false };
+        let mut band = choices.clone();
+        let reference = restrict_to_band(&mut band);
+        let Some(drawn_id) = self.draw_candidate(&band, reference) else { return false };
+        let peer_indices = (index - index % REPLICA_COUNT..).take(REPLICA_COUNT).filter(|other| *other != index);
+        let peers = self.list_peer_copies(CopyRole::Holder, peer_indices.map(|it| group.signers[it].operator_id));
+        let &Candidate { id: operator_id, domains, .. } = self.place_copy(drawn_id, &peers, &band, &choices);
+        // A new group waits for the signers of the others.
+        let may_wait = group.replacement_count == 0 && !self.state.forming_groups().is_empty();
+        if may_wait && !self.is_placement_allowed(&peers, domains) {
+            return false;
+        }
         group.signers[index] = ShardSigner { operator_id, digests: None };
         group.deadline_ms = self.now_ms() + group.compute_timeout_ms(self.parameters);
         true

@@ -7,7 +7,7 @@ use std::ops::Bound;
 use super::Transition;
 use super::assignment::Candidate;
 use super::queues::{ServiceResult, serve_queue};
-use crate::ids::{CHUNK_BYTES, REPLICA_COUNT, Tick};
+use crate::ids::{CHUNK_BYTES, REPLICA_COUNT, Tick, VolumeId};
 use crate::parity::{
     GroupMember, GroupRequest, SHARD_COUNT, SIGNER_COUNT, SIZE_CLASSES_PER_DOUBLING, compute_shard_size,
     is_efficient_group, measure_members,
@@ -21,11 +21,12 @@ const MERGE_SAVING_DIVISOR: u64 = 2;
 /// Bounds the work of one block.
 const MAX_GROUPS_PER_TICK: usize = 16;
 
-/// Returns whether more of `volumes` have the same holders than a group can lose.
-pub(super) fn has_repeated_triple(volumes: &[&Volume]) -> bool {
-    let mut triples = Vec::from_iter(volumes.iter().map(|volume| volume.get_sorted_holder_ids()));
+/// Lists those of `volumes` of which more have the same holders than every group can lose.
+pub(super) fn list_repeated_volumes(volumes: &[&Volume]) -> Vec<VolumeId> {
+    let mut triples = Vec::from_iter(volumes.iter().map(|volume| (volume.get_sorted_holder_ids(), volume.id)));
     triples.sort_unstable();
-    triples.chunk_by(PartialEq::eq).any(|run| run.len() > SHARD_COUNT)
+    let runs = triples.chunk_by(|left, right| left.0 == right.0).filter(|run| run.len() > SHARD_COUNT);
+    runs.flatten().map(|&(_, volume_id)| volume_id).collect()
 }
 
 impl Transition<'_> {
@@ -68,7 +69,7 @@ impl Transition<'_> {
         for request in requests.filter(|request| request.ready_tick <= tick) {
             let Some((added, freed_bytes)) = self.list_ready_volumes(request, tick) else { continue };
             let extended = [volumes.as_slice(), &added].concat();
-            if extended.len() <= group_size && !has_repeated_triple(&extended) {
+            if extended.len() <= group_size && list_repeated_volumes(&extended).is_empty() {
                 (volumes, saved_bytes) = (extended, saved_bytes.saturating_add(freed_bytes));
                 has_waited |= tick - request.ready_tick >= parameters.to_ticks(parameters.parity_wait_ms);
             }

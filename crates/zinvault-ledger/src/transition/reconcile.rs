@@ -107,7 +107,8 @@ impl Transition<'_> {
                     self.outcomes.push(Outcome::CopyReinstated { volume_id, operator_id });
                     self.require_burial();
                 }
-                let is_staying = self.get_operator(&operator_id).membership == Membership::Active;
+                let is_staying = self.get_operator(&operator_id).membership == Membership::Active
+                    && !self.is_copy_moving(volume_id, operator_id);
                 match is_staying {
                     true if self.state.globals.deferred_work.unresponsive_ids.contains(&operator_id) => {
                         ReplicaStatus::Unresponsive

@@ -4,7 +4,7 @@
 //! real rate, and one that stalls holds up no more than its window. See `journal/repair-windows.md`.
 
 use super::Transition;
-use super::assignment::{Candidate, find_weighted_median, prefer_candidates, restrict_to_band};
+use super::assignment::{Candidate, find_weighted_median};
 use super::queues::{ServiceResult, serve_queue};
 use super::seals::compute_sealing_ms;
 use crate::ids::CHUNK_BYTES;
@@ -113,13 +113,13 @@ impl Transition<'_> {
         let mut assignment_count = 0;
         while let Some(volume) = self.state.get_volume(request.volume_id)
             && volume.find_repair_request(self.parameters).is_some_and(|current| current.need == request.need)
-            && let mut choices = windows.list_choices(candidates, volume, request.need)
+            && let choices = windows.list_choices(candidates, volume, request.need)
             && !choices.is_empty()
         {
-            let (volume, correlated_ids) = (volume.clone(), self.state.list_correlated_operators(volume));
-            prefer_candidates(&mut choices, 1, |candidate| !correlated_ids.contains(&candidate.id));
-            let reference = restrict_to_band(&mut choices);
-            let Some(operator_id) = self.draw_candidate(&choices, reference) else { break };
+            let volume = volume.clone();
+            let preferred = candidates.iter().zip(&windows.windows).filter(|(_, window)| window.is_preferred);
+            let awaited = preferred.map(|(candidate, _)| candidate).filter(|candidate| candidate.can_repair(&volume));
+            let Some(operator_id) = self.draw_replacement(&volume, request.need, choices, awaited) else { break };
             let Some(index) = candidates.iter().position(|candidate| candidate.id == operator_id) else { break };
             self.start_repair(volume, &candidates[index], &mut windows.windows[index], windows.median_rate);
             self.update_candidate(candidates, &operator_id);

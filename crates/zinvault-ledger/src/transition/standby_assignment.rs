@@ -5,6 +5,7 @@ use std::ops::Bound;
 use super::Transition;
 use super::assignment::{Candidate, prefer_candidates};
 use super::capacity::SpaceUse;
+use super::placement::CopyRole;
 use super::queues::{ServiceResult, serve_queue};
 use super::seals::compute_sealing_ms;
 use crate::chunk_proof::ReplicaVersion;
@@ -73,9 +74,12 @@ impl Transition<'_> {
         prefer_candidates(&mut choices, 1, |candidate| !candidate.is_unreliable && !candidate.must_resume);
         // A stream of its own, so that a lapse cannot shift the draws of holders.
         let seed = (self.state.network_id(), volume_id, volume.standbys.assignment_count);
-        let operator_id = self.draw_with_stream(RandomStream::new("standby", &seed), &choices, u64::MAX)?;
-
+        let drawn_id = self.draw_with_stream(RandomStream::new("standby", &seed), &choices, u64::MAX)?;
         let mut volume = volume.clone();
+        let peer_ids = volume.holder_ids().into_iter().chain(volume.list_good_standbys(0).map(|it| it.operator_id));
+        let peers = self.list_peer_copies(CopyRole::Standby, peer_ids);
+        let operator_id = self.place_copy(drawn_id, &peers, &choices, &[]).id;
+
         let catch_up_ms =
             self.parameters.deadline_ms + compute_sealing_ms(byte_count, self.parameters.min_sealing_rate);
         volume.standbys.assignment_count = volume.standbys.assignment_count.wrapping_add(1);

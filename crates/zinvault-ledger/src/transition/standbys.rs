@@ -166,6 +166,7 @@ impl Transition<'_> {
                 && volume.saved_prefix.deal_count > 0
                 && volume.find_replica(&operator_id).is_none()
                 && is_usable(self.get_operator(&operator_id))
+                && self.may_replace_holder(volume, self.get_operator(&operator_id))
             {
                 // The copy is sealed already, so the time is for its record and its check.
                 self.add_repairer(volume, operator_id, self.parameters.deadline_ms / 2);

@@ -170,7 +170,8 @@ fn describe_account_record(batch: &Batch) -> Option<RecordDocument<'_>> {
         AccountAction::SetManifest { .. }
         | AccountAction::CommitCatalog { .. }
         | AccountAction::CommitWholeLog { .. } => ("manifest", None),
-        AccountAction::UpdateOperator { operator_id, .. } => ("operator_update", Some(operator_id)),
+        AccountAction::UpdateOperator { operator_id, .. }
+        | AccountAction::UpdateDeclaredOperator { operator_id, .. } => ("operator_update", Some(operator_id)),
         AccountAction::RotateOperatorKeys { operator_id, .. } => ("key_rotation", Some(operator_id)),
         AccountAction::ApproveChanges { operator_id, .. } => ("approval", Some(operator_id)),
         AccountAction::WithdrawApproval { operator_id, .. } => ("approval_withdrawal", Some(operator_id)),
@@ -178,6 +179,7 @@ fn describe_account_record(batch: &Batch) -> Option<RecordDocument<'_>> {
         AccountAction::Withdraw { .. }
         | AccountAction::DemandAudit(_)
         | AccountAction::RegisterOperator { .. }
+        | AccountAction::RegisterDeclaredOperator { .. }
         | AccountAction::ConsumeNonce => {
             return None;
         }

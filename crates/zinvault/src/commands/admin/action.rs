@@ -105,6 +105,12 @@ async fn has_effect(client: &Client, account_id: AccountId, action: &AccountActi
         AccountAction::RegisterOperator { profile, .. } | AccountAction::UpdateOperator { profile, .. } => {
             operator.is_some_and(|operator| operator.membership == Membership::Active && operator.profile == *profile)
         }
+        AccountAction::RegisterDeclaredOperator { profile, declaration, .. }
+        | AccountAction::UpdateDeclaredOperator { profile, declaration, .. } => operator.is_some_and(|operator| {
+            operator.membership == Membership::Active
+                && operator.profile == *profile
+                && operator.declaration == *declaration
+        }),
         AccountAction::RotateOperatorKeys { keys, .. } => operator.is_some_and(|operator| operator.keys == keys.keys),
         AccountAction::ExitOperator { .. } => {
             operator.is_some_and(|operator| operator.membership != Membership::Active)
@@ -128,7 +134,18 @@ pub fn has_approved(status: &ParameterStatus, operator_id: &OperatorId, proposal
 /// Fails at once where the ledger would refuse `action`. A refusal by nodes counts only after many blocks.
 async fn check_action(client: &Client, key: &AccountKey, entry: &Account, action: &AccountAction) -> Result<()> {
     check_current_key(key, entry)?;
-    if let AccountAction::RegisterOperator { keys, .. } | AccountAction::RotateOperatorKeys { keys, .. } = action {
+    if let AccountAction::RegisterDeclaredOperator { .. } | AccountAction::UpdateDeclaredOperator { .. } = action {
+        let parameters = client.fetch_parameters().await?.parameters;
+        ensure!(
+            parameters.rules().spreads_copies,
+            "the network runs protocol version {}, in which an operator has no name, site or region",
+            parameters.protocol_version()
+        );
+    }
+    if let AccountAction::RegisterOperator { keys, .. }
+    | AccountAction::RegisterDeclaredOperator { keys, .. }
+    | AccountAction::RotateOperatorKeys { keys, .. } = action
+    {
         ensure!(
             verify_signatures(&[keys.to_check(&client.network().id(), &key.id)]),
             "the description is not for account {} on this network; pass that account's first key as --owner-key",
@@ -141,13 +158,17 @@ async fn check_action(client: &Client, key: &AccountKey, entry: &Account, action
         (_, Some(operator)) if operator.membership != Membership::Active => {
             bail!(BatchError::OperatorLeaving { operator_id: operator.id })
         }
-        (AccountAction::RegisterOperator { .. }, Some(operator)) => {
+        (AccountAction::RegisterOperator { .. } | AccountAction::RegisterDeclaredOperator { .. }, Some(operator)) => {
             bail!(BatchError::KeyInUse { operator_id: operator.id })
         }
-        (AccountAction::RegisterOperator { profile, .. }, None) => compute_bond(profile.capacity_bytes),
-        (AccountAction::UpdateOperator { profile, .. }, Some(operator))
-            if profile.capacity_bytes > operator.profile.capacity_bytes =>
-        {
+        (
+            AccountAction::RegisterOperator { profile, .. } | AccountAction::RegisterDeclaredOperator { profile, .. },
+            None,
+        ) => compute_bond(profile.capacity_bytes),
+        (
+            AccountAction::UpdateOperator { profile, .. } | AccountAction::UpdateDeclaredOperator { profile, .. },
+            Some(operator),
+        ) if profile.capacity_bytes > operator.profile.capacity_bytes => {
             compute_bond(profile.capacity_bytes).saturating_sub(operator.bond)
         }
         (AccountAction::Withdraw { amount, .. }, _) => *amount,
@@ -164,8 +185,11 @@ async fn fetch_own_operator(
     action: &AccountAction,
 ) -> Result<Option<Operator>> {
     let (operator_id, must_exist) = match *action {
-        AccountAction::RegisterOperator { keys, .. } => (OperatorId::from_first_key(&keys.keys.signing_key), false),
+        AccountAction::RegisterOperator { keys, .. } | AccountAction::RegisterDeclaredOperator { keys, .. } => {
+            (OperatorId::from_first_key(&keys.keys.signing_key), false)
+        }
         AccountAction::UpdateOperator { operator_id, .. }
+        | AccountAction::UpdateDeclaredOperator { operator_id, .. }
         | AccountAction::RotateOperatorKeys { operator_id, .. }
         | AccountAction::ExitOperator { operator_id } => (operator_id, true),
         _ => return Ok(None),

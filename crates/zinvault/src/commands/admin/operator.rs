@@ -7,8 +7,9 @@ use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use zinvault_client::key_file::read_key_file;
-use zinvault_client::{Client, Network};
+use zinvault_client::{Client, DeclaredFields, Network};
 use zinvault_ledger::crypto::{PublicKey, Signature};
+use zinvault_ledger::declaration::{Declaration, validate_declared_text};
 use zinvault_ledger::genesis::Founder;
 use zinvault_ledger::ids::{AccountId, OperatorId};
 use zinvault_ledger::operator::{Membership, Operator, OperatorProfile};
@@ -18,7 +19,7 @@ use super::{
     ConfigArguments, check_public_key, parse_public_key, read_json_file, submit_action, submit_built_action,
     write_json_file,
 };
-use crate::output::Output;
+use crate::output::{Output, format_declaration};
 use crate::process::run_async;
 
 #[derive(clap::Subcommand)]
@@ -34,7 +35,9 @@ pub enum Command {
     },
     /// Show an operator's standing, usage, earnings and audit results.
     Status(Target),
-    /// Change an operator's addresses, capacity or sealing rate. More capacity raises the bond.
+    /// List all operators with their owners, standing, and declared names, sites and regions.
+    List(ConfigArguments),
+    /// Change an operator's addresses, capacity, sealing rate, name, site or region. More capacity raises the bond.
     Update(UpdateArguments),
     /// Replace the node's key. The operator keeps its id and its copies.
     RotateKeys {
@@ -74,6 +77,8 @@ pub struct DescribeArguments {
     /// What the node can fetch and seal each second, such as `40MB`. Deadlines follow from it.
     #[arg(long)]
     sealing_rate: ByteSize,
+    #[command(flatten)]
+    declaration: DeclarationArguments,
     /// The genesis file of the network to join. A founder has none yet.
     #[arg(long, value_name = "FILE")]
     genesis: Option<PathBuf>,
@@ -94,6 +99,41 @@ pub struct UpdateArguments {
     capacity: Option<ByteSize>,
     #[arg(long)]
     sealing_rate: Option<ByteSize>,
+    #[command(flatten)]
+    declaration: DeclarationArguments,
+}
+
+#[derive(clap::Args)]
+struct DeclarationArguments {
+    /// The operator's public name. Like the site and the region it has at most 64 bytes, and "" declares none.
+    #[arg(long, value_parser = |text: &str| parse_declared_text("name", text))]
+    name: Option<String>,
+    /// Equal for all operators that can fail together, such as `example-hosting/fra1`. A volume's copies avoid equal sites.
+    #[arg(long, value_parser = |text: &str| parse_declared_text("site", text))]
+    site: Option<String>,
+    /// Where the site is, such as `DE-HE`. It is only displayed.
+    #[arg(long, value_parser = |text: &str| parse_declared_text("region", text))]
+    region: Option<String>,
+}
+
+impl DeclarationArguments {
+    /// Replaces the fields of `current` that have an argument.
+    fn apply_to(&self, current: Declaration) -> Declaration {
+        Declaration {
+            name: self.name.clone().unwrap_or(current.name),
+            site: self.site.clone().unwrap_or(current.site),
+            region: self.region.clone().unwrap_or(current.region),
+        }
+    }
+
+    fn is_empty(&self) -> bool {
+        self.name.is_none() && self.site.is_none() && self.region.is_none()
+    }
+}
+
+fn parse_declared_text(field: &'static str, text: &str) -> Result<String> {
+    validate_declared_text(field, text)?;
+    Ok(text.to_owned())
 }
 
 /// The file that `describe` writes.
@@ -114,6 +154,11 @@ impl Description {
         parse_url(url).with_context(|| format!("{} has url {url:?}", path.display()))?;
         check_public_key(description.operator.owner_key)
             .with_context(|| format!("{} has a wrong owner_key", path.display()))?;
+        description
+            .operator
+            .declaration
+            .validate_format()
+            .with_context(|| format!("{} has a wrong declaration", path.display()))?;
         Ok(description)
     }
 }
@@ -137,10 +182,15 @@ pub fn run(command: Command, output: Output) -> Result<()> {
     let (action, target) = match command {
         Command::Describe(arguments) => return write_description(arguments, output),
         Command::Status(target) => return print_status(&fetch_operator(&target)?, output),
+        Command::List(config) => return print_operators(&config, output),
         Command::Register { description, config } => {
-            let (keys, profile) = read_description(&description)?;
+            let (keys, Founder { profile, declaration, .. }) = read_description(&description)?;
             let operator_id = OperatorId::from_first_key(&keys.keys.signing_key);
-            (AccountAction::RegisterOperator { keys, profile }, Target { operator_id, config })
+            let action = match declaration.is_empty() {
+                true => AccountAction::RegisterOperator { keys, profile },
+                false => AccountAction::RegisterDeclaredOperator { keys, profile, declaration },
+            };
+            (action, Target { operator_id, config })
         }
         Command::Update(arguments) => return update_profile(arguments, output),
         Command::RotateKeys { target, description } => {
@@ -155,34 +205,56 @@ pub fn run(command: Command, output: Output) -> Result<()> {
 
 /// The record replaces the whole profile, so each attempt takes the other fields from the current one.
 fn update_profile(arguments: UpdateArguments, output: Output) -> Result<()> {
-    let UpdateArguments { target, p2p_address, url, capacity, sealing_rate } = arguments;
+    let UpdateArguments { target, p2p_address, url, capacity, sealing_rate, declaration } = arguments;
     let operator_id = target.operator_id;
     let configure_client = |client: &Client| url.iter().for_each(|_| client.allow_unconfirmed_accounts());
     submit_built_action(&target.config, configure_client, async |client| {
         // An older profile than the nonce would revert the update in between.
         client.wait_until_state_is_visible().await;
-        let current = get_registered_operator(client, operator_id).await?.profile;
+        let Operator { profile: current, declaration: current_declaration, .. } =
+            get_registered_operator(client, operator_id).await?;
         let profile = OperatorProfile {
             p2p_address: p2p_address.clone().unwrap_or(current.p2p_address),
             url: url.clone().unwrap_or(current.url),
             capacity_bytes: capacity.map_or(current.capacity_bytes, |size| size.0),
             sealing_rate: sealing_rate.map_or(current.sealing_rate, |size| size.0),
         };
-        Ok(AccountAction::UpdateOperator { operator_id, profile })
+        Ok(match declaration.is_empty() {
+            true => AccountAction::UpdateOperator { operator_id, profile },
+            false => AccountAction::UpdateDeclaredOperator {
+                operator_id,
+                profile,
+                declaration: declaration.apply_to(current_declaration),
+            },
+        })
     })?;
     print_status(&fetch_operator(&target)?, output)
 }
 
 fn write_description(arguments: DescribeArguments, output: Output) -> Result<()> {
-    let DescribeArguments { node_key, owner_key, p2p_address, url, capacity, sealing_rate, genesis, output_path } =
-        arguments;
+    let DescribeArguments {
+        node_key,
+        owner_key,
+        p2p_address,
+        url,
+        capacity,
+        sealing_rate,
+        declaration,
+        genesis,
+        output_path,
+    } = arguments;
     let keyring = read_key_file(&node_key)?;
     let network = genesis.as_deref().map(Network::read_genesis_file).transpose()?;
     ensure!(owner_key != keyring.public_key(), "--owner-key is the node's own key, expected the key of an account");
     let owner_id = AccountId::from_first_key(&owner_key);
     let profile = OperatorProfile { p2p_address, url, capacity_bytes: capacity.0, sealing_rate: sealing_rate.0 };
     let description = Description {
-        operator: Founder { owner_key, keys: (&keyring).into(), profile },
+        operator: Founder {
+            owner_key,
+            keys: (&keyring).into(),
+            profile,
+            declaration: declaration.apply_to(Declaration::default()),
+        },
         consent: network.as_ref().map(|network| ProvenKeys::new(&network.id(), &keyring, &owner_id).signature),
     };
     write_json_file(&output_path, &description)?;
@@ -193,10 +265,10 @@ fn write_description(arguments: DescribeArguments, output: Output) -> Result<()>
     output.print_result(&json!({ "operator_id": operator_id, "bond": bond }), text)
 }
 
-fn read_description(path: &Path) -> Result<(ProvenKeys, OperatorProfile)> {
+fn read_description(path: &Path) -> Result<(ProvenKeys, Founder)> {
     let Description { operator, consent } = Description::read_file(path)?;
     let signature = consent.with_context(|| format!("{} was written without --genesis", path.display()))?;
-    Ok((ProvenKeys { keys: operator.keys, signature }, operator.profile))
+    Ok((ProvenKeys { keys: operator.keys, signature }, operator))
 }
 
 fn fetch_operator(Target { operator_id, config }: &Target) -> Result<Operator> {
@@ -207,17 +279,38 @@ async fn get_registered_operator(client: &Client, operator_id: OperatorId) -> Re
     client.get_operator(operator_id).await?.with_context(|| format!("operator {operator_id} is not on the ledger"))
 }
 
-fn print_status(operator: &Operator, output: Output) -> Result<()> {
-    let membership = match operator.membership {
+fn get_membership_name(operator: &Operator) -> &'static str {
+    match operator.membership {
         Membership::Active => "active",
         Membership::Draining => "draining",
         Membership::Unbonding { .. } => "unbonding",
-    };
-    let fields = [
+    }
+}
+
+/// Prints one line for each operator. Its JSON form has the fields of `status`.
+fn print_operators(config: &ConfigArguments, output: Output) -> Result<()> {
+    let operators = run_async(config.run_with_client(async |client, _| Ok(client.list_operators().await?)))?;
+    for operator in &operators {
+        let standing = if operator.is_suspended { "suspended" } else { get_membership_name(operator) };
+        let (owner_id, capacity) =
+            (operator.owner_id.to_string(), ByteSize(operator.active_capacity_bytes).to_string());
+        let declared = format_declaration(&(&operator.declaration).into());
+        let text = format!("{}  {standing:9}  {capacity:>10}  owner {owner_id:.16}{declared}", operator.id);
+        output.print_result(&serde_json::Value::from_iter(list_fields(operator)), text)?;
+    }
+    Ok(())
+}
+
+fn list_fields(operator: &Operator) -> Vec<(&'static str, serde_json::Value)> {
+    let DeclaredFields { name, site, region } = (&operator.declaration).into();
+    vec![
         ("operator_id", json!(operator.id)),
         ("owner_id", json!(operator.owner_id)),
+        ("name", json!(name)),
+        ("site", json!(site)),
+        ("region", json!(region)),
         ("signing_key", json!(operator.keys.signing_key)),
-        ("membership", json!(membership)),
+        ("membership", json!(get_membership_name(operator))),
         ("suspended", json!(operator.is_suspended)),
         ("disk_full", json!(operator.is_disk_full)),
         ("p2p_address", json!(operator.profile.p2p_address)),
@@ -234,8 +327,12 @@ fn print_status(operator: &Operator, output: Output) -> Result<()> {
         ("failed_audit_count", json!(operator.failed_audit_count)),
         ("stored_ppm", json!(operator.storage_estimate.stored_ppm)),
         ("long_term_stored_ppm", json!(operator.long_term_estimate.get_stored_ppm())),
-    ];
+    ]
+}
+
+fn print_status(operator: &Operator, output: Output) -> Result<()> {
+    let fields = list_fields(operator);
     // Values stay in JSON form, which escapes control characters in the addresses that the operator chose.
-    let text = fields.each_ref().map(|(name, value)| format!("{name:23}{value}")).join("\n");
+    let text = Vec::from_iter(fields.iter().map(|(name, value)| format!("{name:23}{value}"))).join("\n");
     output.print_result(&serde_json::Value::from_iter(fields), text)
 }

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use serde_json::json;
-use zinvault_client::{Availability, FileStatus, NetworkStatus, write_checkpoint};
+use zinvault_client::{Availability, FileStatus, NetworkStatus, ReplicaStatus, write_checkpoint};
 use zinvault_ledger::ids::REPLICA_COUNT;
 use zinvault_ledger::standby::{Protection, ProtectionCounts};
 use zinvault_ledger::state::{REPAIR_TARGET_SECONDS, RepairCapacity};
@@ -13,7 +13,7 @@ use zinvault_ledger::state::{REPAIR_TARGET_SECONDS, RepairCapacity};
 use super::read::resolve_file_id;
 use super::report::{describe_path, format_path, merge_fields};
 use super::session::ConfigArguments;
-use crate::output::Output;
+use crate::output::{Output, format_declaration};
 
 #[derive(clap::Args)]
 pub struct StatusArguments {
@@ -55,9 +55,16 @@ fn format_file_status(status: &FileStatus) -> String {
         Some(Protection::None) => ", covered by neither standbys nor parity",
         None => "",
     };
-    let holders = status.replicas.iter().map(|replica| format!("\n  operator {}", replica.operator_id));
-    let standbys = status.standbys.iter().map(|standby| format!("\n  standby  {}", standby.operator_id));
-    std::iter::once(summary + protection).chain(holders).chain(standbys).collect()
+    let holders = status.replicas.iter().map(|replica| format_copy("operator", replica));
+    let standbys = status.standbys.iter().map(|standby| format_copy("standby", standby));
+    let owner_ids = Vec::from_iter(status.replicas.iter().filter_map(|replica| replica.owner_id));
+    let has_shared_owner = (1..owner_ids.len()).any(|index| owner_ids[..index].contains(&owner_ids[index]));
+    let warning = has_shared_owner.then(|| "\n  warning: some of the holders have the same owner".to_owned());
+    std::iter::once(summary + protection).chain(holders).chain(standbys).chain(warning).collect()
+}
+
+fn format_copy(role: &str, copy: &ReplicaStatus) -> String {
+    format!("\n  {role:8} {}{}", copy.operator_id, format_declaration(&copy.declaration))
 }
 
 fn format_network_status(status: &NetworkStatus) -> String {
