@@ -18,6 +18,8 @@ mod disputed_times;
 mod disruptions;
 mod early_repair;
 mod epoch;
+#[cfg(test)]
+mod false_declaration_tests;
 mod founders;
 mod fraud;
 mod group_coverage;

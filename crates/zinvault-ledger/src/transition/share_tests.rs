@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 
 use super::Transition;
+use crate::genesis::Genesis;
 use crate::ids::{CHUNK_BYTES, OperatorId, REPLICA_COUNT, VolumeId};
 use crate::outcome::AppendedDeals;
 use crate::parameters::Parameters;
 use crate::state::State;
 use crate::test_utils::build_genesis;
+use crate::volume::Volume;
 
 const MONTH_MS: u64 = 30 * 86_400_000;
 /// At 2,000 uploads of 280 KB a minute on 600 operators.
@@ -15,7 +17,7 @@ const COPIES_PER_OPERATOR: usize = 112;
 
 /// What a coalition of every fourth operator does.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-enum Strategy {
+pub(super) enum Strategy {
     Nothing,
     /// For each volume of the clients, it pays to fill the open one in which it has the most members.
     FillOwnVolumes,
@@ -25,15 +27,15 @@ enum Strategy {
     StallMixedVolumes,
 }
 
-struct Month {
-    state: State,
+pub(super) struct Month {
+    pub(super) state: State,
     copy_counts: BTreeMap<OperatorId, u64>,
-    /// The volumes that clients filled, by their number of members.
-    client_volume_counts: [usize; REPLICA_COUNT + 1],
+    /// As they were when clients had filled them.
+    pub(super) client_volumes: Vec<Volume>,
 }
 
 impl Month {
-    fn is_member(&self, operator_id: &OperatorId) -> bool {
+    pub(super) fn is_member(&self, operator_id: &OperatorId) -> bool {
         self.state.get_operator(operator_id).unwrap().registration_index.is_multiple_of(4)
     }
 
@@ -65,22 +67,25 @@ impl Month {
 }
 
 /// Every third operator has twice the capacity of the others.
-fn is_month_fair(operator_count: usize, strategy: Strategy) -> bool {
-    let mut genesis = build_genesis(Parameters { standby_count: 0, ..Parameters::production() }, operator_count, 0);
+pub(super) fn build_uneven_genesis(parameters: Parameters, operator_count: usize) -> Genesis {
+    let mut genesis = build_genesis(parameters, operator_count, 0);
     genesis.founders.iter_mut().step_by(3).for_each(|founder| founder.profile.capacity_bytes *= 2);
-    let state = State::from_genesis(&genesis).unwrap();
-    let mut month = Month { state, copy_counts: BTreeMap::new(), client_volume_counts: [0; _] };
-    let volume_count = COPIES_PER_OPERATOR * operator_count / REPLICA_COUNT;
-    while month.client_volume_counts.iter().sum::<usize>() < volume_count {
+    genesis
+}
+
+pub(super) fn run_month(genesis: &Genesis, strategy: Strategy) -> Month {
+    let state = State::from_genesis(genesis).unwrap();
+    let mut month = Month { state, copy_counts: BTreeMap::new(), client_volumes: Vec::new() };
+    let volume_count = COPIES_PER_OPERATOR * genesis.founders.len() / REPLICA_COUNT;
+    while month.client_volumes.len() < volume_count {
         let order = month.state.list_upload_volumes();
         let volume_id = order.iter().find(|volume| !volume.is_bulk).unwrap().volume_id;
-        let member_count = month.count_members(volume_id);
-        if strategy == Strategy::StallMixedVolumes && (1..REPLICA_COUNT).contains(&member_count) {
+        if strategy == Strategy::StallMixedVolumes && (1..REPLICA_COUNT).contains(&month.count_members(volume_id)) {
             month.end_turn(volume_id, false);
             continue;
         }
         month.state.globals.ledger_time_ms += MONTH_MS / volume_count as u64;
-        month.client_volume_counts[member_count] += 1;
+        month.client_volumes.push(month.state.get_volume(volume_id).unwrap().clone());
         month.end_turn(volume_id, true);
         let volume_ids = month.state.list_open_volumes().map(|volume| volume.id);
         let junk_id = match strategy {
@@ -90,14 +95,30 @@ fn is_month_fair(operator_count: usize, strategy: Strategy) -> bool {
         };
         month.end_turn(junk_id.unwrap(), true);
     }
+    month
+}
 
-    let total_bytes: u64 = month.state.list_operators().map(|operator| operator.active_capacity_bytes).sum();
-    let copies_per_byte = month.copy_counts.values().sum::<u64>() as f64 / total_bytes as f64;
-    let honest_operators = month.state.list_operators().filter(|operator| !month.is_member(&operator.id));
-    let (min_share, max_share) = honest_operators
-        .map(|it| month.copy_counts[&it.id] as f64 / (it.active_capacity_bytes as f64 * copies_per_byte))
-        .fold((f64::MAX, 0f64), |(min_share, max_share), share| (min_share.min(share), max_share.max(share)));
-    let own_share = month.client_volume_counts[REPLICA_COUNT] as f64 / volume_count as f64;
+impl Month {
+    /// Returns the least and the greatest ratio of an honest operator's copies to its share by capacity.
+    pub(super) fn compute_honest_share_range(&self) -> (f64, f64) {
+        let total_bytes: u64 = self.state.list_operators().map(|operator| operator.active_capacity_bytes).sum();
+        let copies_per_byte = self.copy_counts.values().sum::<u64>() as f64 / total_bytes as f64;
+        (self.state.list_operators().filter(|operator| !self.is_member(&operator.id)))
+            .map(|it| self.copy_counts[&it.id] as f64 / (it.active_capacity_bytes as f64 * copies_per_byte))
+            .fold((f64::MAX, 0f64), |(min_share, max_share), share| (min_share.min(share), max_share.max(share)))
+    }
+
+    /// Computes the fraction of the clients' volumes whose holders are all members.
+    pub(super) fn compute_whole_volume_share(&self) -> f64 {
+        let is_whole = |volume: &&Volume| volume.holder_ids().iter().all(|id| self.is_member(id));
+        self.client_volumes.iter().filter(is_whole).count() as f64 / self.client_volumes.len() as f64
+    }
+}
+
+fn is_month_fair(operator_count: usize, strategy: Strategy) -> bool {
+    let parameters = Parameters { standby_count: 0, ..Parameters::production() };
+    let month = run_month(&build_uneven_genesis(parameters, operator_count), strategy);
+    let ((min_share, max_share), own_share) = (month.compute_honest_share_range(), month.compute_whole_volume_share());
     println!("{strategy:?}: {min_share:.3} to {max_share:.3} of the share; {own_share:.3} in the coalition's volumes");
     // The honest operators get the bytes that a stalling coalition gives up.
     min_share >= 0.9 && (max_share <= 1.1 || strategy == Strategy::StallMixedVolumes) && own_share <= 0.05

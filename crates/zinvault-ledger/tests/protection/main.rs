@@ -5,6 +5,7 @@
 mod capacity;
 mod disruptions;
 mod groups;
+mod placement;
 mod random_faults;
 mod replacements;
 mod sweeps;
@@ -12,6 +13,7 @@ mod sweeps;
 use zinvault_ledger::ids::{OperatorId, VolumeId};
 use zinvault_ledger::operator::Operator;
 use zinvault_ledger::parameters::Parameters;
+use zinvault_ledger::state::State;
 use zinvault_ledger::test_utils::{ModelNetwork, build_genesis};
 use zinvault_ledger::volume::Volume;
 
@@ -43,6 +45,14 @@ fn save_file(network: &mut ModelNetwork, size: u64) -> (VolumeId, [OperatorId; 3
 
 fn migrate_network(network: &mut ModelNetwork) {
     network.chain.state = network.state().migrate();
+}
+
+/// Builds the next block, and asserts that a snapshot of its state has the root of its header.
+fn assert_snapshot_restores(network: &ModelNetwork) {
+    let built = network.chain.build_block(network.build_template(), Vec::new());
+    let snapshot = built.applied.state.encode_snapshot();
+    let restored = State::from_snapshot(&network.chain.genesis, built.block.header(), &snapshot).unwrap();
+    assert_eq!(restored.forming_groups(), built.applied.state.forming_groups());
 }
 
 fn get_volume(network: &ModelNetwork, volume_id: VolumeId) -> &Volume {

@@ -28,6 +28,7 @@ mod names;
 mod openapi;
 mod parity;
 mod partition;
+mod placement;
 mod pruning;
 mod put_races;
 mod records_office;
