@@ -6,6 +6,7 @@ use serde::Serialize;
 use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::declaration::Declaration;
 use zinvault_ledger::ids::{AccountId, Credits, FileId, OperatorId, VolumeId};
+use zinvault_ledger::operator::Operator;
 use zinvault_ledger::standby::Protection;
 
 use crate::lookup::{DealState, FoundDeal, get_max_saved_count};
@@ -59,10 +60,15 @@ pub enum Availability {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
 pub struct ReplicaStatus {
     pub operator_id: OperatorId,
-    /// `None` if the operator has left the ledger since the copy was read.
-    pub owner_id: Option<AccountId>,
+    pub owner_id: AccountId,
     #[serde(flatten)]
     pub declaration: DeclaredFields,
+}
+
+impl From<&Operator> for ReplicaStatus {
+    fn from(operator: &Operator) -> Self {
+        Self { operator_id: operator.id, owner_id: operator.owner_id, declaration: (&operator.declaration).into() }
+    }
 }
 
 /// What an operator declares about itself, which nobody has checked. An undeclared field is `None`.
@@ -177,18 +183,6 @@ impl Client {
         }
     }
 
-    async fn describe_copies(&self, operator_ids: Vec<OperatorId>) -> Result<Vec<ReplicaStatus>, ClientError> {
-        let describe_copy = |operator_id| async move {
-            let operator = self.state.operators.run_query(operator_id).await?;
-            Ok(ReplicaStatus {
-                operator_id,
-                owner_id: operator.as_ref().map(|operator| operator.owner_id),
-                declaration: operator.map(|operator| (&operator.declaration).into()).unwrap_or_default(),
-            })
-        };
-        futures::future::try_join_all(operator_ids.into_iter().map(describe_copy)).await
-    }
-
     /// Lists the current copies of the file of `deal`, from proven ledger state, and tests whether it is readable.
     pub async fn get_deal_status(self: &Arc<Self>, deal: &FileDeal) -> Result<FileStatus, ClientError> {
         let access = Box::pin(self.check_read_access(deal.entry.file_id, None));
@@ -203,26 +197,20 @@ impl Client {
                 Some(_) => Some(Availability::Unreachable),
             }
         });
-        let current_volume = volume.clone().map(|it| Box::pin(self.light_client.exclude_suspended_copies(it)));
-        let (availability, volume) = tokio::join!(availability, futures::future::OptionFuture::from(current_volume));
-        let volume = volume.transpose()?;
+        let source_ids = volume.as_ref().map(|volume| volume.list_source_ids());
+        let operators = source_ids.clone().map(|ids| Box::pin(self.light_client.fetch_operators(ids, false)));
+        let (availability, operators) = tokio::join!(availability, futures::future::OptionFuture::from(operators));
+        let (mut volume, operators) = (volume, operators.transpose()?.unwrap_or_default());
+        // The ledger may mark the copies of a suspended operator only minutes later.
+        for operator_id in source_ids.iter().flatten() {
+            if operators.get(operator_id).is_none_or(Operator::has_suspended_copies) {
+                volume.iter_mut().for_each(|volume| volume.exclude_copies_of(operator_id));
+            }
+        }
+        let describe_copy = |operator_id| operators.get(&operator_id).map(ReplicaStatus::from);
         let copy_ids =
             volume.iter().flat_map(|it| it.list_file_copy_ids(deal.entry.first_chunk..deal.entry.end_chunk()));
         let standbys = volume.iter().flat_map(|volume| volume.list_checked_standbys(deal.entry.end_chunk()));
-        let standby_ids = standbys.map(|standby| standby.operator_id).collect();
-        let copies =
-            futures::future::try_join(self.describe_copies(copy_ids.collect()), self.describe_copies(standby_ids));
-        let find_availability = async {
-            match deal.receipt {
-                None => None,
-                Some(_) if deal.entry.expires_at_ms <= get_current_time_ms() => Some(Availability::Expired),
-                Some(_) if is_withheld => Some(Availability::Withheld),
-                Some(_) if self.probe_segments(&deal.entry, volume.as_ref()).await => Some(Availability::Available),
-                Some(_) => Some(Availability::Unreachable),
-            }
-        };
-        let (availability, copies) = tokio::join!(find_availability, Box::pin(copies));
-        let (replicas, standbys) = copies?;
         let protection =
             match volume.as_ref().filter(|_| deal.receipt.is_some()).and_then(|volume| volume.find_protection()) {
                 // The probe has tried to decode the file. The ledger learns of damage only from a failed audit.
@@ -230,12 +218,12 @@ impl Client {
                 protection => protection,
             };
         Ok(FileStatus {
-            standbys,
+            standbys: standbys.filter_map(|standby| describe_copy(standby.operator_id)).collect(),
             protection,
             availability,
             expires_at: availability.map(|_| format_timestamp(deal.entry.expires_at_ms)),
             state: if deal.receipt.is_some() { FileState::Saved } else { FileState::Pending },
-            replicas,
+            replicas: copy_ids.filter_map(describe_copy).collect(),
             volume_id: Some(deal.volume_id),
             ..FileStatus::new_unrecorded(deal.entry.file_id, deal.entry.size)
         })

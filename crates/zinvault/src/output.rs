@@ -5,6 +5,7 @@ use std::io::Write;
 
 use anyhow::{Context, Result};
 use serde::Serialize;
+use zinvault_client::DeclaredFields;
 
 /// The output format that the user chose.
 #[derive(Debug, Clone, Copy)]
@@ -36,6 +37,15 @@ pub fn format_error(error: &anyhow::Error) -> String {
     causes.fold(error.to_string(), |text, cause| if text.ends_with(&cause) { text } else { format!("{text}: {cause}") })
 }
 
+/// Formats the end of an operator's line. The text is quoted, so that it cannot pass for another field.
+pub fn format_declaration(DeclaredFields { name, site, region }: &DeclaredFields) -> String {
+    let fields = [("name", name), ("site", site), ("region", region)];
+    let fields =
+        fields.iter().filter_map(|(field, text)| Some(format!("{field} {}", serde_json::json!(text.as_ref()?))));
+    let fields = Vec::from_iter(fields).join(", ");
+    if fields.is_empty() { fields } else { format!("  declares {fields}") }
+}
+
 #[cfg(test)]
 mod tests {
     #[test]
@@ -43,15 +53,4 @@ mod tests {
         let error = anyhow::anyhow!("disk full").context("cannot write: disk full").context("put failed");
         assert_eq!(super::format_error(&error), "put failed: cannot write: disk full");
     }
-}
-
-/// Formats the end of an operator's line. The text is quoted, so that it cannot pass for another field.
-pub fn format_declaration(
-    zinvault_client::DeclaredFields { name, site, region }: &zinvault_client::DeclaredFields,
-) -> String {
-    let fields = [("name", name), ("site", site), ("region", region)];
-    let fields =
-        fields.iter().filter_map(|(field, text)| Some(format!("{field} {}", serde_json::json!(text.as_ref()?))));
-    let fields = Vec::from_iter(fields).join(", ");
-    if fields.is_empty() { fields } else { format!("  declares {fields}") }
 }

@@ -42,8 +42,16 @@ fn sign_actions(chain: &TestChain) -> Vec<VerifiedBatch> {
         AccountAction::DemandAudit(AuditDemand { volume_id: 0, holder_id, positions: vec![0] }),
         AccountAction::RegisterOperator { keys: prove_keys(), profile: build_profile(OPERATOR_COUNT) },
         AccountAction::UpdateOperator { operator_id, profile: build_profile(OPERATOR_COUNT) },
-        AccountAction::RegisterDeclaredOperator { keys: prove_keys(), profile: build_profile(OPERATOR_COUNT), declaration: build_declaration(0) },
-        AccountAction::UpdateDeclaredOperator { operator_id, profile: build_profile(OPERATOR_COUNT), declaration: build_declaration(1) },
+        AccountAction::RegisterDeclaredOperator {
+            keys: prove_keys(),
+            profile: build_profile(OPERATOR_COUNT),
+            declaration: build_declaration(0),
+        },
+        AccountAction::UpdateDeclaredOperator {
+            operator_id,
+            profile: build_profile(OPERATOR_COUNT),
+            declaration: build_declaration(1),
+        },
         AccountAction::RotateOperatorKeys { operator_id, keys: prove_keys() },
         AccountAction::ExitOperator { operator_id },
     ];

@@ -44,7 +44,6 @@ pub(crate) struct StateReader {
     /// From a near node, and without a quorum's word that no later block is final.
     pub unconfirmed_accounts: Batcher<AccountId, AccountEntry>,
     pub volumes: Batcher<VolumeId, Option<Volume>>,
-    pub operators: Batcher<OperatorId, Option<Operator>>,
     pub orders: OrderReader,
 }
 
@@ -52,11 +51,10 @@ impl StateReader {
     /// Spawns the batching tasks.
     pub fn spawn(light_client: &Arc<LightClient>) -> Self {
         let (account_client, volume_client) = (light_client.clone(), light_client.clone());
-        let (near_client, operator_client) = (light_client.clone(), light_client.clone());
+        let near_client = light_client.clone();
         Self {
             unconfirmed_accounts: Batcher::spawn(move |batch| read_unconfirmed_accounts(near_client.clone(), batch)),
             orders: OrderReader::spawn(light_client),
-            operators: Batcher::spawn(move |batch| read_operators(operator_client.clone(), batch)),
             accounts: Batcher::spawn(move |batch| read_accounts(account_client.clone(), batch)),
             volumes: Batcher::spawn(move |batch| read_volumes(volume_client.clone(), batch)),
         }
@@ -119,12 +117,6 @@ async fn read_volumes(light_client: Arc<LightClient>, batch: Batch<VolumeId, Opt
     let result = light_client
         .fetch_state(request, |header, response| verify_entries(&header.state_root, &ids, &response.volumes));
     send_results(batch, &ids, result.await);
-}
-
-async fn read_operators(light_client: Arc<LightClient>, batch: Batch<OperatorId, Option<Operator>>) {
-    let ids = list_distinct_keys(&batch);
-    let result = light_client.fetch_operators(ids.clone(), false).await;
-    send_results(batch, &ids, result.map(|mut operators| ids.iter().map(|id| operators.remove(id)).collect()));
 }
 
 pub(crate) fn list_distinct_keys<K: Copy + Ord, V>(batch: &Batch<K, V>) -> Vec<K> {
@@ -247,24 +239,6 @@ impl LightClient {
             missing_ids.is_empty().then_some(operators).ok_or(CallError::from_invalid("the proof is missing"))
         };
         self.fetch_state(request, verify_proofs).await
-    }
-
-    /// Returns `volume` without the copies of suspended operators, which the ledger may mark only minutes later.
-    pub async fn exclude_suspended_copies(&self, mut volume: Volume) -> Result<Volume, ClientError> {
-        let operator_ids = volume.list_source_ids();
-        let request = StateRequest { operator_ids: operator_ids.clone(), ..StateRequest::default() };
-        let list_suspended_ids = |Header { state_root, .. }: &Header, response: &StateResponse| {
-            let mut suspended_ids = Vec::new();
-            for operator_id in &operator_ids {
-                let entry = response.operators.iter().find(|(proven_id, _)| proven_id == operator_id);
-                let (_, proof) = entry.ok_or(CallError::from_invalid("the proof is missing"))?;
-                let operator = proof.verify(state_root, operator_id).map_err(CallError::from_invalid)?;
-                suspended_ids.extend(operator.is_none_or(Operator::has_suspended_copies).then_some(*operator_id));
-            }
-            Ok(suspended_ids)
-        };
-        self.fetch_state(request, list_suspended_ids).await?.iter().for_each(|id| volume.exclude_copies_of(id));
-        Ok(volume)
     }
 
     /// Updates the directory, at most once per time unit. An operator is changed or removed only by a proof.

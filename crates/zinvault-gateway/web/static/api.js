@@ -6,7 +6,7 @@
  *   | {stage: "buried", depth: number, confirmation_depth: number}} Progress
  * @typedef {{file_id: string, state: "pending", progress: Progress, name_id?: string}} Pending
  * @typedef {{name?: string | null, site?: string | null, region?: string | null}} Declaration
- * @typedef {{operator_id: string, owner_id?: string | null} & Declaration} Replica
+ * @typedef {{operator_id: string, owner_id?: string} & Declaration} Replica
  * @typedef {{file_id: string, size: number, state: "pending" | "saved", replicas: Replica[], expires_at?: string,
  *   standbys?: Replica[], availability?: "available" | "unreachable" | "expired" | "withheld"}} FileStatus
  * @typedef {{height: number, timestamp_ms: number, deal_count: number, repair_backlog: number}} BlockActivity

@@ -63,7 +63,7 @@ function describeCopies({ state, replicas, availability }, readError) {
   if (isArchivePaused()) return "Not known while the archive is paused";
   const text = `${replicas.length} of ${REPLICA_COUNT} on record`;
   if (replicas.length < REPLICA_COUNT) return `${text}. The archive replaces missing copies by itself.`;
-  const ownerCount = new Set(replicas.map((replica) => replica.owner_id ?? replica.operator_id)).size;
+  const ownerCount = new Set(replicas.map((replica) => replica.owner_id)).size;
   return ownerCount < replicas.length ? `${text}. Some of their operators have the same owner.` : text;
 }
 

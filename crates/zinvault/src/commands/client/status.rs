@@ -57,7 +57,7 @@ fn format_file_status(status: &FileStatus) -> String {
     };
     let holders = status.replicas.iter().map(|replica| format_copy("operator", replica));
     let standbys = status.standbys.iter().map(|standby| format_copy("standby", standby));
-    let owner_ids = Vec::from_iter(status.replicas.iter().filter_map(|replica| replica.owner_id));
+    let owner_ids = Vec::from_iter(status.replicas.iter().map(|replica| replica.owner_id));
     let has_shared_owner = (1..owner_ids.len()).any(|index| owner_ids[..index].contains(&owner_ids[index]));
     let warning = has_shared_owner.then(|| "\n  warning: some of the holders have the same owner".to_owned());
     std::iter::once(summary + protection).chain(holders).chain(standbys).chain(warning).collect()
