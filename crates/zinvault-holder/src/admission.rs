@@ -1,7 +1,7 @@
 //! Admission control: a holder acknowledges only what its accounts can pay and what it can store and seal in time.
 //!
 //! Files have two classes with a budget each. Ordinary files are limited to what the holder declares that it seals in one
-//! admission window. *Bulk* files may take several windows. Within a class, an account
+//! admission window. *Bulk* files, and all files of bulk volumes, may take several windows. Within a class, an account
 //! may reserve a multiple of the capacity that is still free, so a busy account always leaves room for a new one.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -52,7 +52,7 @@ pub enum AdmissionError {
 /// What a holder can take on top of one tip. Arrays are indexed by class: ordinary, then bulk.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Capacity {
-    /// See [`Parameters::get_bulk_threshold`].
+    /// Larger files use the bulk budget.
     pub bulk_threshold: u64,
     pub budget_bytes: [u64; 2],
     /// The part of each budget that recorded deals use.
@@ -68,11 +68,11 @@ impl Capacity {
         let Some(operator) = state.get_operator(operator_id) else { return Self::default() };
         let (window_bytes, mut backlog_bytes) = (compute_window_bytes(state, operator_id), [0u64, 0]);
         for volume in state.list_waiting_volumes(*operator_id) {
-            let mut volume_bytes = 0u64;
+            let (mut volume_bytes, is_bulk_volume) = (0u64, state.is_bulk_volume(volume.id));
             for unsealed in list_unsealed_appends(volume, *operator_id) {
                 volume_bytes = volume_bytes.saturating_add(unsealed.cost_bytes);
                 // A bulk file must not exhaust the ordinary budget.
-                if !state.parameters().is_bulk_file(unsealed.mean_file_bytes) {
+                if !is_bulk_volume && !state.parameters().is_bulk_file(unsealed.mean_file_bytes) {
                     backlog_bytes[0] = backlog_bytes[0].saturating_add(unsealed.cost_bytes);
                 }
             }

@@ -169,6 +169,7 @@ define_layouts! {
             withholdings: Default::default(),
             queue_cursors: Default::default(),
             volume_queue: Default::default(),
+            queue_growth: Default::default(),
             expiry_lag_ms: 0,
             moves: Default::default(),
         }
@@ -176,6 +177,7 @@ define_layouts! {
         version5 adds {
             deferred_work,
             moves,
+            queue_growth,
         }
     }
 
@@ -376,6 +378,7 @@ define_unchanged! {
     crate::state::Clock,
     crate::state::DeferredWork,
     crate::pace::LinkDelays,
+    crate::upload_order::QueueGrowth,
     crate::parity::FormingGroups,
     crate::parity::VolumeParity,
     crate::state::Transfer,

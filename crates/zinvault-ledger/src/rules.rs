@@ -8,6 +8,7 @@ use crate::parity::{GroupRequest, SHARD_COUNT};
 use crate::state::State;
 use crate::transition::Transition;
 use crate::transition::assignment::Candidate;
+use crate::upload_order::{BASE_OPEN_VOLUMES, MAX_OPEN_VOLUMES};
 use crate::version::ProtocolVersion;
 use crate::version2;
 use crate::volume::Volume;
@@ -45,6 +46,14 @@ define_rules! {
     // Uploads
     /// Whether few volumes are open, in the order of [`crate::upload_order`]. Otherwise every operator has several.
     pub(crate) has_upload_order: bool = false => true;
+    /// The most open volumes that the load adds to [`BASE_OPEN_VOLUMES`].
+    pub(crate) max_extra_volumes: usize = 0, version5 = MAX_OPEN_VOLUMES - BASE_OPEN_VOLUMES;
+    /// Whether small files in bulk volumes count as the load of those, and not of the ordinary volumes.
+    pub(crate) counts_load_by_volume: bool = false, version5 = true;
+    /// The most bytes of one file that count as load. A file uses one volume, however large it is.
+    pub(crate) max_file_load_bytes: u64 = u64::MAX, version5 = 128 << 20;
+    /// A volume closes when this multiple of the queue's length has filled since its opening.
+    pub(crate) overtaking_factor: usize = 3, version5 = 4;
     /// The most ticks after its closing for which a volume takes files other than bulk files.
     pub(crate) closing_grace_ticks: u64 = u64::MAX => 6;
     /// The bytes by which a volume may already exceed `volume_bytes` when it takes a small file.

@@ -1,7 +1,8 @@
 //! The public order in which open volumes take uploads. See `docs/uploads.md`.
 //!
 //! Every node receives every batch, and each volume with new deals causes about six batches in a block. Uploads
-//! therefore go to the first few volumes of a queue, and to as many more as the recent load needs.
+//! therefore go to the first few volumes of a queue, and to as many more as the recent load needs. The queue has two
+//! classes, which grow separately: *ordinary* volumes for filings, and *bulk* volumes for large files and migrations.
 
 use std::collections::BTreeSet;
 
@@ -13,8 +14,10 @@ use crate::parameters::Parameters;
 use crate::state::State;
 use crate::volume::Volume;
 
-/// The most open volumes, of both classes together.
-pub const MAX_OPEN_VOLUMES: usize = 40;
+/// The open volumes of both classes while the load is low.
+pub const BASE_OPEN_VOLUMES: usize = 40;
+/// The most open volumes in any protocol version.
+pub const MAX_OPEN_VOLUMES: usize = 512;
 /// The least number of active volumes of a class, so that no holder gets all uploads.
 pub const MIN_ACTIVE_VOLUMES: usize = 4;
 /// The mean load of an active volume, in bytes a second, above which a further volume becomes active.
@@ -23,6 +26,13 @@ pub const TARGET_VOLUME_RATE: u64 = 8 << 20;
 pub const DEAL_OVERHEAD_BYTES: u64 = 4 << 10;
 /// One in this many open volumes takes bulk files.
 const BULK_VOLUME_DIVISOR: usize = 5;
+/// The parts of [`BASE_OPEN_VOLUMES`]. A class's further volumes are *extra* ones.
+pub(crate) const BASE_COUNTS: [usize; 2] =
+    [BASE_OPEN_VOLUMES - BASE_OPEN_VOLUMES / BULK_VOLUME_DIVISOR, BASE_OPEN_VOLUMES / BULK_VOLUME_DIVISOR];
+/// A class has this many open volumes for each active one, so that spare ones are ready for a failure or a rising load.
+const OPEN_VOLUMES_PER_ACTIVE: usize = 2;
+/// The volumes that must fill to make up for one extra volume that has closed without filling.
+pub(crate) const FILLS_PER_UNUSED_VOLUME: u32 = 12;
 
 /// A wait that ends when both its blocks and its percentage of the time unit have passed.
 struct Timeout {
@@ -44,7 +54,7 @@ pub(crate) struct QueuedVolume {
     pub(crate) entry_holder_index: u8,
     /// Rises with each block whose deals went to a later volume instead, and falls with the volume's own deals.
     pub(crate) bypass_count: u8,
-    /// The number of volumes that have filled since this one was opened.
+    /// The volumes that have filled since this one was opened, scaled to a queue of [`BASE_OPEN_VOLUMES`].
     pub(crate) filled_count: u8,
 }
 
@@ -56,12 +66,20 @@ pub(crate) struct VolumeQueue {
     pub(crate) rates: [u64; 2],
 }
 
+/// What bounds the growth of the queue beyond [`BASE_OPEN_VOLUMES`].
+#[derive(Debug, Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct QueueGrowth {
+    /// The fills that are owed for unused extra volumes. Each of those was a draw of holders that nobody paid for.
+    pub(crate) owed_fill_count: u32,
+    /// What the scaling of [`QueuedVolume::filled_count`] has left over.
+    pub(crate) fill_remainder: u32,
+}
+
 impl VolumeQueue {
-    /// Appends a volume to the class that is short of its share.
-    pub(crate) fn push_volume(&mut self, volume_id: VolumeId) {
+    /// Counts the ordinary and the bulk volumes.
+    pub(crate) fn count_classes(&self) -> [usize; 2] {
         let bulk_count = self.volumes.iter().filter(|queued| queued.is_bulk).count();
-        let is_bulk = bulk_count < self.volumes.len().div_ceil(BULK_VOLUME_DIVISOR);
-        self.volumes.push(QueuedVolume { volume_id, is_bulk, entry_holder_index: 0, bypass_count: 0, filled_count: 0 });
+        [self.volumes.len() - bulk_count, bulk_count]
     }
 
     pub(crate) fn has_volume(&self, volume_id: VolumeId) -> bool {
@@ -98,7 +116,7 @@ pub struct UploadVolume {
     pub volume_id: VolumeId,
     /// The holder that receives the volume's uploads and builds its deal batches.
     pub entry_holder_id: OperatorId,
-    /// See [`Parameters::is_bulk_file`].
+    /// See [`State::is_bulk_volume`].
     pub is_bulk: bool,
     pub role: VolumeRole,
 }
@@ -149,7 +167,40 @@ impl State {
     /// Counts the active volumes of one class that the recent load requires.
     pub fn count_required_volumes(&self, is_bulk: bool) -> usize {
         let rate = self.globals.volume_queue.rates[usize::from(is_bulk)];
-        rate.div_ceil(TARGET_VOLUME_RATE).clamp(MIN_ACTIVE_VOLUMES as u64, MAX_OPEN_VOLUMES as u64) as usize
+        let max_count = BASE_OPEN_VOLUMES + self.rules().max_extra_volumes;
+        rate.div_ceil(TARGET_VOLUME_RATE).clamp(MIN_ACTIVE_VOLUMES as u64, max_count as u64) as usize
+    }
+
+    /// Returns whether the volume is open for bulk files and for migrations, whose receipts are not urgent.
+    pub fn is_bulk_volume(&self, volume_id: VolumeId) -> bool {
+        self.globals.volume_queue.volumes.iter().any(|queued| queued.volume_id == volume_id && queued.is_bulk)
+    }
+
+    /// Returns whether the next volume is a bulk volume, or `None` if enough volumes are open.
+    pub(crate) fn find_missing_class(&self) -> Option<bool> {
+        let counts @ [ordinary_count, bulk_count] = self.globals.volume_queue.count_classes();
+        let extra_count: usize = (0..2).map(|class| counts[class].saturating_sub(BASE_COUNTS[class])).sum();
+        let unused_count = self.globals.queue_growth.owed_fill_count.div_ceil(FILLS_PER_UNUSED_VOLUME) as usize;
+        let can_grow = extra_count + unused_count < self.rules().max_extra_volumes;
+        let is_loaded = |class: usize| {
+            can_grow && counts[class] < OPEN_VOLUMES_PER_ACTIVE * self.count_required_volumes(class == 1)
+        };
+        match [0, 1].map(|class| counts[class] < BASE_COUNTS[class] || is_loaded(class)) {
+            [false, false] => None,
+            [false, is_bulk] | [true, is_bulk @ false] => Some(is_bulk),
+            // A small network lacks the slots for both classes. A busy bulk class gets those that the other can spare.
+            [true, true] => Some(
+                bulk_count < (ordinary_count + bulk_count).div_ceil(BULK_VOLUME_DIVISOR)
+                    || is_loaded(1) && !is_loaded(0) && self.count_required_volumes(true) > MIN_ACTIVE_VOLUMES,
+            ),
+        }
+    }
+
+    /// Appends a new volume to the class that lacks one.
+    pub(crate) fn queue_volume(&mut self, volume_id: VolumeId) {
+        let is_bulk = self.find_missing_class().unwrap_or_default();
+        let queued = QueuedVolume { volume_id, is_bulk, entry_holder_index: 0, bypass_count: 0, filled_count: 0 };
+        self.globals.volume_queue.volumes.push(queued);
     }
 
     /// Judges `volume` by its unsaved deals and by its holders' records.
@@ -187,8 +238,8 @@ impl State {
 
     /// Queues the oldest open volumes of a migrated state. The next blocks close the others.
     pub(crate) fn start_volume_queue(&mut self) {
-        for volume_id in Vec::from_iter(self.list_open_volumes().take(MAX_OPEN_VOLUMES).map(|volume| volume.id)) {
-            self.globals.volume_queue.push_volume(volume_id);
+        for volume_id in Vec::from_iter(self.list_open_volumes().take(BASE_OPEN_VOLUMES).map(|volume| volume.id)) {
+            self.queue_volume(volume_id);
         }
     }
 }

@@ -8,7 +8,7 @@ use zinvault_ledger::ids::OperatorId;
 use zinvault_wire::{ErrorCode, MAX_BUFFERED_FILE_SIZE, RetryScope, WireError};
 
 use crate::liveness::{Liveness, LivenessStep};
-use crate::window::{DeliveryMark, compute_rate};
+use crate::window::{DeliveryMark, FlowId, LaneKind, compute_rate};
 use crate::{Attempts, Context, Selection, Target, UploadError, compute_quorum};
 
 /// A further transfer replaces the oldest one.
@@ -109,18 +109,20 @@ pub struct SendPass {
 }
 
 impl SendPass {
-    pub(crate) fn new(context: &mut Context, deal: Deal, is_resend: bool, was_released: bool) -> Self {
+    pub(crate) fn new(context: &mut Context, deal: Deal, flow_id: FlowId, is_resend: bool, was_released: bool) -> Self {
         let is_bulk = context.parameters.is_bulk_file(deal.size);
+        let is_migrated = !is_bulk && context.window.is_migrating(deal.account_id, flow_id);
+        let lane_kind = LaneKind::select(is_bulk, is_migrated);
         Self {
             deal,
             is_bulk,
             start_mark: context.window.mark_delivery(context.now_ms),
             must_ask: is_resend || is_bulk,
-            attempts: Attempts { was_released, seed: context.rng.random(), ..Attempts::default() },
+            attempts: Attempts { is_migrated, was_released, seed: context.rng.random(), ..Attempts::default() },
             transfers: Vec::new(),
             actions: VecDeque::new(),
             probe_ids: Vec::new(),
-            wait_end_ms: Some(context.window.reserve_start_time(context.now_ms, deal.size, is_bulk)),
+            wait_end_ms: Some(context.window.reserve_start_time(context.now_ms, deal.size, lane_kind)),
             refuser_ids: BTreeSet::new(),
             last_failure: None,
             may_be_accepted: false,
@@ -158,9 +160,9 @@ impl SendPass {
         match result {
             Ok(()) if !transfer.is_asking => {
                 let (now_ms, size) = (context.now_ms, self.deal.size);
-                context.window.record_delivery(now_ms, self.start_mark, transfer.start_ms, size, self.is_bulk);
+                context.window.record_delivery(now_ms, self.start_mark, transfer.start_ms, size, self.get_lane_kind());
                 context.router.record_success(*target);
-                if !self.is_bulk {
+                if self.get_lane_kind() == LaneKind::Ordinary {
                     context.router.acknowledgement_times.record_duration(now_ms.saturating_sub(transfer.start_ms));
                 }
                 (self.may_be_accepted, self.accepting_target, self.result) = (true, Some(*target), Some(Ok(())));
@@ -359,7 +361,7 @@ impl SendPass {
             }
             Selection::Wait { end_ms, are_all_busy } if may_wait || !self.transfers.is_empty() => {
                 if are_all_busy {
-                    context.window.record_overload(now_ms);
+                    context.window.record_overload(now_ms, self.get_lane_kind());
                 }
                 let delay_ms = end_ms.saturating_sub(now_ms);
                 let jitter_ms = context.rng.random_range(0..=delay_ms.max(MIN_JITTER_MS));
@@ -398,12 +400,20 @@ impl SendPass {
         let replication_ms = if is_sent { self.deal.size / MIN_REPLICATION_BYTES_PER_MS } else { 0 };
         let transmission_ms = buffered_bytes.saturating_mul(2_000).div_ceil(rate).saturating_add(replication_ms);
         let max_delay_ms = get_response_timeout_ms(context).saturating_add(transmission_ms);
+        if self.attempts.is_migrated {
+            // Its batch waits longer, and sending it twice would cost more than its delay.
+            return max_delay_ms.saturating_mul(2);
+        }
         let measured_ms = context
             .router
             .acknowledgement_times
             .find_timeout_ms(transmission_ms)
             .filter(|_| self.deal.size <= MAX_EARLY_HEDGE_SIZE);
         measured_ms.map_or(max_delay_ms, |delay_ms| delay_ms.clamp(MIN_HEDGE_DELAY_MS, max_delay_ms))
+    }
+
+    fn get_lane_kind(&self) -> LaneKind {
+        LaneKind::select(self.is_bulk, self.attempts.is_migrated)
     }
 
     fn build_error(&self) -> UploadError {

@@ -20,7 +20,7 @@ const MAX_PAUSE_MS: u64 = 2_000;
 const PROBE_INTERVAL_MS: u64 = 500;
 /// After a refusal, even small files are announced before they are sent, for this long after the pause.
 const ASKING_DURATION_MS: u64 = 2_000;
-/// The same after an overload, for all targets. An overload returns after short breaks.
+/// The same after an overload, for all targets of the class. An overload returns after short breaks.
 const OVERLOAD_ASKING_DURATION_MS: u64 = 15_000;
 /// The time units for which a target is avoided after it has acknowledged an upload that was then lost.
 const LOSS_AVOIDANCE_UNITS: u64 = 12;
@@ -53,6 +53,8 @@ pub struct Attempts {
     /// The targets that were busy since the last wait.
     pub busy_targets: Vec<Target>,
     pub wait_count: u32,
+    /// Whether the upload belongs to a migration, which uses the bulk volumes for files of any size.
+    pub is_migrated: bool,
     /// An upload that has been released prefers the active volumes that have worked for longest.
     pub was_released: bool,
     /// Selects the operators that are asked to relay the upload.
@@ -96,7 +98,8 @@ pub struct Router {
     volumes: Vec<UploadVolume>,
     records: BTreeMap<Target, TargetRecord>,
     account_pause_ends_ms: BTreeMap<(Target, AccountId), u64>,
-    asking_end_ms: u64,
+    /// By class, so that a migration's overload costs no filing a round trip.
+    asking_ends_ms: BTreeMap<bool, u64>,
     /// Of the small files.
     pub(crate) acknowledgement_times: AcknowledgementTimes,
 }
@@ -143,7 +146,7 @@ impl Router {
             record.has_new_attempt = true;
             if record.refusal_scope.is_some() {
                 record.pause_end_ms = now_ms.saturating_add(PROBE_INTERVAL_MS);
-            } else if target.volume_id.is_some() && !parameters.is_bulk_file(deal.size) {
+            } else if target.volume_id.is_some() && !parameters.is_bulk_file(deal.size) && !attempts.is_migrated {
                 record.rate_limiter.add_file(now_ms, deal.size);
             }
         }
@@ -155,10 +158,10 @@ impl Router {
     /// A full volume's uploads go to the other active ones, so that few volumes grow. Those of a volume that fails go to
     /// a spare one, which shows the ledger that it is bypassed.
     pub fn find_target(&self, now_ms: u64, parameters: &Parameters, deal: &Deal, attempts: &Attempts) -> Selection {
-        let Attempts { failed_targets, busy_targets, wait_count, was_released, seed } = attempts;
+        let Attempts { failed_targets, busy_targets, wait_count, is_migrated, was_released, seed } = attempts;
         let relay_hash = compute_hash((seed, failed_targets.len(), busy_targets.len(), wait_count));
         let relay_index = (relay_hash as usize).checked_rem(self.operator_ids.len()).unwrap_or(0);
-        let is_bulk = parameters.is_bulk_file(deal.size);
+        let is_bulk = *is_migrated || parameters.is_bulk_file(deal.size);
         let mut volumes = self.rank_volumes(deal, is_bulk, *was_released);
         let has_lost_upload = |target: &Target| now_ms < self.get_record(target).loss_end_ms;
         // If most volumes have lost uploads, the network was the cause, and the few others cannot carry the load alone.
@@ -254,8 +257,13 @@ impl Router {
             (record.pause_end_ms, record.refusal_scope) = (end_ms, Some(retry.scope));
         }
         if retry.scope != RetryScope::Volume {
-            self.asking_end_ms = end_ms.saturating_add(OVERLOAD_ASKING_DURATION_MS);
+            let is_bulk = self.find_volume(target).is_some_and(|volume| volume.is_bulk);
+            self.asking_ends_ms.insert(is_bulk, end_ms.saturating_add(OVERLOAD_ASKING_DURATION_MS));
         }
+    }
+
+    fn find_volume(&self, target: Target) -> Option<&UploadVolume> {
+        self.volumes.iter().find(|&volume| Target::from(volume) == target)
     }
 
     fn get_record(&self, target: &Target) -> TargetRecord {
@@ -271,8 +279,10 @@ impl Router {
 
     fn describe_target(&self, now_ms: u64, target: Target) -> Selection {
         let record = self.get_record(&target);
-        let is_skipped = self.volumes.iter().any(|it| it.role == VolumeRole::Skipped && Target::from(it) == target);
-        let has_refused = record.refusal_scope.is_some() || now_ms < record.asking_end_ms.max(self.asking_end_ms);
+        let (is_skipped, is_bulk) =
+            self.find_volume(target).map_or((false, false), |it| (it.role == VolumeRole::Skipped, it.is_bulk));
+        let asking_end_ms = self.asking_ends_ms.get(&is_bulk).copied().unwrap_or(0);
+        let has_refused = record.refusal_scope.is_some() || now_ms < record.asking_end_ms.max(asking_end_ms);
         Selection::Send { target, may_refuse: is_skipped || has_refused || record.health.is_backing_off(now_ms) }
     }
 

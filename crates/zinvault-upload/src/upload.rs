@@ -225,7 +225,8 @@ impl Upload {
 
     /// Returns the target that a first pass would send the bytes to at once, so that they can go ahead of the deal.
     pub fn find_early_target(&self, context: &Context) -> Option<Target> {
-        let is_first = !self.is_resumed && self.live_expiry_tick.is_none();
+        let is_migrated = context.window.is_migrating(self.deal.account_id, self.flow_id);
+        let is_first = !self.is_resumed && self.live_expiry_tick.is_none() && !is_migrated;
         match context.router.find_target(context.now_ms, &context.parameters, &self.deal, &Attempts::default()) {
             Selection::Send { target, may_refuse: false } if is_first && target.volume_id.is_some() => Some(target),
             _ => None,
@@ -247,9 +248,16 @@ impl Upload {
         let expiry_tick = lookup_tick.saturating_add(lifetime).saturating_sub(margin_ticks);
         let is_resend = self.live_expiry_tick.is_some();
         if let Some(expiry_tick) = self.live_expiry_tick.filter(|_| self.failure.is_some()) {
-            return SendPass::new(context, Deal { expiry_tick, ..self.deal }, is_resend, self.was_released);
+            return SendPass::new(
+                context,
+                Deal { expiry_tick, ..self.deal },
+                self.flow_id,
+                is_resend,
+                self.was_released,
+            );
         }
-        let mut pass = SendPass::new(context, Deal { expiry_tick, ..self.deal }, is_resend, self.was_released);
+        let mut pass =
+            SendPass::new(context, Deal { expiry_tick, ..self.deal }, self.flow_id, is_resend, self.was_released);
         if context.chain.finalized_tick.saturating_add(lifetime / 2) > expiry_tick {
             pass.abort_with(UploadError::Unavailable(format!("the upload has been queued since tick {lookup_tick}")));
         }

@@ -1,9 +1,10 @@
 //! Limits the bytes that a client has in transfer to what it has recently delivered in a few seconds.
 //!
 //! The limit follows acknowledgements alone, so one rule serves a slow uplink and a busy network. Bulk files have a lane
-//! of their own, and so do the first few files of each flow, which thus wait for no busy one. Within a lane, accounts
-//! get equal bytes, and each flow's files start in order.
+//! of their own, and so do the first few files of each flow, which thus wait for no busy one. A flow with a long backlog
+//! is a *migration*, and its files yield to those of the other flows. Within a lane, accounts get equal bytes.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use zinvault_ledger::ids::AccountId;
@@ -15,7 +16,7 @@ use crate::LatencyEstimate;
 const INITIAL_LIMIT_BYTES: u64 = 1 << 20;
 const MIN_LIMIT_BYTES: u64 = 256 << 10;
 /// Bounds the memory, since small files are held during their transfer.
-const MAX_LIMIT_BYTES: u64 = 128 << 20;
+const MAX_LIMIT_BYTES: u64 = 384 << 20;
 /// The rate that is assumed before any acknowledgement, in bytes a second.
 const INITIAL_RATE: u64 = 100_000;
 /// The length of a request without its body.
@@ -42,9 +43,14 @@ const MAX_PACING_GAP_US: u64 = 300_000;
 const MAX_LIGHT_SLOT_COUNT: u64 = 4;
 /// The most files of one account that pass its others, however many flows it has.
 const MAX_PASSING_SLOT_COUNT: u64 = 16;
+/// A flow is a migration while its small files in the window exceed these bytes, or this many of them wait.
+const MIGRATION_BYTES: u64 = 16 << 20;
+const MIGRATION_WAITING_COUNT: u64 = 256;
+/// Migrations keep this fraction of their limit, however busy the other flows are.
+const MIGRATION_SHARE_DIVISOR: u64 = 4;
 /// Each transfer has a connection.
 const MAX_TRANSFER_COUNT: u64 = 4_096;
-const MAX_BULK_TRANSFER_COUNT: u64 = 16;
+const MAX_BULK_TRANSFER_COUNT: u64 = 32;
 
 /// Tells apart the sources of one account's uploads, such as its filings and a migration.
 pub type FlowId = u64;
@@ -71,10 +77,45 @@ impl Slot {
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum LaneKind {
+pub(crate) enum LaneKind {
     Light,
     Ordinary,
+    Migration,
     Bulk,
+}
+
+impl LaneKind {
+    /// Selects the lane of a file that does not pass its account's others.
+    pub(crate) fn select(is_bulk: bool, is_migrated: bool) -> Self {
+        match (is_bulk, is_migrated) {
+            (true, _) => Self::Bulk,
+            (false, true) => Self::Migration,
+            (false, false) => Self::Ordinary,
+        }
+    }
+}
+
+/// The waiting and running slots of one flow.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+struct Flow {
+    slot_count: u64,
+    /// Of its small files, like `waiting_count`.
+    counted_bytes: u64,
+    waiting_count: u64,
+}
+
+/// The bytes that may be in transfer to one class of volumes. An overload of that class lowers them.
+#[derive(Debug)]
+struct Limit {
+    bytes: u64,
+    next_decrease_ms: u64,
+    caution_end_ms: u64,
+}
+
+impl Default for Limit {
+    fn default() -> Self {
+        Self { bytes: INITIAL_LIMIT_BYTES, next_decrease_ms: 0, caution_end_ms: 0 }
+    }
 }
 
 #[derive(Debug, Default)]
@@ -121,15 +162,15 @@ pub struct DeliveryMark {
 pub struct Window {
     light_lane: Lane,
     lane: Lane,
+    migration_lane: Lane,
     bulk_lane: Lane,
     slot_count: u64,
-    /// The waiting and running slots of each flow.
-    flow_slot_counts: BTreeMap<(AccountId, FlowId), u64>,
-    /// Those of each account that pass its others.
+    flows: BTreeMap<(AccountId, FlowId), Flow>,
+    /// The slots of each account that pass its others.
     passing_slot_counts: BTreeMap<AccountId, u64>,
-    next_decrease_ms: u64,
-    caution_end_ms: u64,
-    limit_bytes: u64,
+    limit: Limit,
+    /// For migrations and bulk files.
+    bulk_limit: Limit,
     delivered_bytes: u64,
     /// In bytes a second. The link is at least this fast.
     delivery_rate: u64,
@@ -151,14 +192,14 @@ impl Default for Window {
     fn default() -> Self {
         Self {
             lane: Lane::default(),
+            migration_lane: Lane::default(),
             bulk_lane: Lane::default(),
             light_lane: Lane::default(),
             slot_count: 0,
-            flow_slot_counts: BTreeMap::new(),
+            flows: BTreeMap::new(),
             passing_slot_counts: BTreeMap::new(),
-            next_decrease_ms: 0,
-            caution_end_ms: 0,
-            limit_bytes: INITIAL_LIMIT_BYTES,
+            limit: Limit::default(),
+            bulk_limit: Limit::default(),
             delivered_bytes: 0,
             delivery_rate: INITIAL_RATE,
             latency: LatencyEstimate::default(),
@@ -177,17 +218,20 @@ impl Window {
     pub(crate) fn enqueue_upload(&mut self, account_id: AccountId, flow_id: FlowId, size: u64, is_bulk: bool) -> Slot {
         self.slot_count = self.slot_count.wrapping_add(1);
         let (number, counted_bytes) = (self.slot_count, count_request_bytes(size).min(MAX_COUNTED_BYTES));
-        let flow_slot_count = increment_count(&mut self.flow_slot_counts, (account_id, flow_id));
-        let may_pass = self.passing_slot_counts.get(&account_id).is_none_or(|&count| count < MAX_PASSING_SLOT_COUNT);
-        let is_passing = may_pass && flow_slot_count <= if is_bulk { 1 } else { MAX_LIGHT_SLOT_COUNT };
-        if is_passing {
-            increment_count(&mut self.passing_slot_counts, account_id);
+        let is_migrated = self.is_migrating(account_id, flow_id);
+        let flow = self.flows.entry((account_id, flow_id)).or_default();
+        flow.slot_count = flow.slot_count.saturating_add(1);
+        if !is_bulk {
+            flow.counted_bytes = flow.counted_bytes.saturating_add(counted_bytes);
+            flow.waiting_count = flow.waiting_count.saturating_add(1);
         }
-        let lane_kind = match is_passing {
-            _ if is_bulk => LaneKind::Bulk,
-            true => LaneKind::Light,
-            false => LaneKind::Ordinary,
-        };
+        let may_pass = self.passing_slot_counts.get(&account_id).is_none_or(|&count| count < MAX_PASSING_SLOT_COUNT);
+        let is_passing = may_pass && flow.slot_count <= if is_bulk { 1 } else { MAX_LIGHT_SLOT_COUNT };
+        if is_passing {
+            let count = self.passing_slot_counts.entry(account_id).or_default();
+            *count = count.saturating_add(1);
+        }
+        let lane_kind = if is_passing && !is_bulk { LaneKind::Light } else { LaneKind::select(is_bulk, is_migrated) };
         let lane = self.get_lane(lane_kind);
         let end_bytes = lane.account_end_bytes.entry(account_id).or_default();
         // A bulk file passes within its lane.
@@ -198,24 +242,58 @@ impl Window {
         slot
     }
 
+    /// Returns whether the flow's backlog is so long that its files go to the bulk volumes, away from the filings.
+    pub(crate) fn is_migrating(&self, account_id: AccountId, flow_id: FlowId) -> bool {
+        let flow = self.flows.get(&(account_id, flow_id));
+        flow.is_some_and(|flow| flow.counted_bytes > MIGRATION_BYTES || flow.waiting_count >= MIGRATION_WAITING_COUNT)
+    }
+
     /// Returns the next slot that may start. Call it until it returns `None` after each queued or released slot.
     pub fn poll_slot(&mut self) -> Option<Slot> {
-        let bulk_limit_bytes = self.limit_bytes.saturating_mul(BULK_LIMIT_FACTOR);
-        (self.light_lane.start_next_slot(self.limit_bytes, MAX_TRANSFER_COUNT))
-            .or_else(|| self.lane.start_next_slot(self.limit_bytes, MAX_TRANSFER_COUNT))
-            .or_else(|| self.bulk_lane.start_next_slot(bulk_limit_bytes, MAX_BULK_TRANSFER_COUNT))
+        let (limit_bytes, bulk_bytes) = (self.limit.bytes, self.bulk_limit.bytes);
+        let migration_bytes = limit_bytes.max(bulk_bytes).saturating_sub(self.lane.running_bytes).min(bulk_bytes);
+        let has_migration = !self.migration_lane.waiting_slots.is_empty();
+        let reserved_bytes = if has_migration { limit_bytes.min(bulk_bytes) / MIGRATION_SHARE_DIVISOR } else { 0 };
+        let slot = (self.light_lane.start_next_slot(limit_bytes, MAX_TRANSFER_COUNT))
+            .or_else(|| self.lane.start_next_slot(limit_bytes.saturating_sub(reserved_bytes), MAX_TRANSFER_COUNT))
+            .or_else(|| self.migration_lane.start_next_slot(migration_bytes, MAX_TRANSFER_COUNT));
+        let Some(slot) = slot else {
+            return self
+                .bulk_lane
+                .start_next_slot(bulk_bytes.saturating_mul(BULK_LIMIT_FACTOR), MAX_BULK_TRANSFER_COUNT);
+        };
+        self.update_flow(&slot, |flow| flow.waiting_count = flow.waiting_count.saturating_sub(1));
+        Some(slot)
     }
 
     /// Ends `slot`, whether or not it has started.
     pub fn release_slot(&mut self, slot: Slot) {
-        decrement_count(&mut self.flow_slot_counts, (slot.account_id, slot.flow_id));
-        if slot.is_passing {
-            decrement_count(&mut self.passing_slot_counts, slot.account_id);
+        if slot.is_passing
+            && let Some(count @ 2..) = self.passing_slot_counts.remove(&slot.account_id)
+        {
+            self.passing_slot_counts.insert(slot.account_id, count.saturating_sub(1));
         }
         let lane = self.get_lane(slot.lane_kind);
-        if !lane.remove_waiting_slot(&slot) {
+        let was_waiting = lane.remove_waiting_slot(&slot);
+        if !was_waiting {
             lane.running_bytes = lane.running_bytes.saturating_sub(slot.counted_bytes);
             lane.running_count = lane.running_count.saturating_sub(1);
+        }
+        self.update_flow(&slot, |flow| {
+            flow.slot_count = flow.slot_count.saturating_sub(1);
+            if slot.lane_kind != LaneKind::Bulk {
+                flow.counted_bytes = flow.counted_bytes.saturating_sub(slot.counted_bytes);
+                flow.waiting_count = flow.waiting_count.saturating_sub(was_waiting.into());
+            }
+        });
+    }
+
+    fn update_flow(&mut self, slot: &Slot, update: impl FnOnce(&mut Flow)) {
+        if let Entry::Occupied(mut entry) = self.flows.entry((slot.account_id, slot.flow_id)) {
+            update(entry.get_mut());
+            if entry.get().slot_count == 0 {
+                entry.remove();
+            }
         }
     }
 
@@ -225,12 +303,19 @@ impl Window {
     }
 
     /// Takes the acknowledgement of a pass that began at `mark`, and whose last transfer began at `start_ms`.
-    pub(crate) fn record_delivery(&mut self, now_ms: u64, mark: DeliveryMark, start_ms: u64, size: u64, is_bulk: bool) {
-        let latency_ms = now_ms.saturating_sub(start_ms);
+    pub(crate) fn record_delivery(
+        &mut self,
+        now_ms: u64,
+        mark: DeliveryMark,
+        start_ms: u64,
+        size: u64,
+        kind: LaneKind,
+    ) {
+        let (latency_ms, is_bulk) = (now_ms.saturating_sub(start_ms), kind == LaneKind::Bulk);
         if !is_bulk {
             self.latency.record_latency(latency_ms);
         }
-        if self.limit_bytes == MIN_LIMIT_BYTES && size < MIN_LIMIT_BYTES {
+        if self.get_limit(kind).bytes == MIN_LIMIT_BYTES && size < MIN_LIMIT_BYTES {
             self.unloaded_latency_ms = latency_ms.min(MAX_UNLOADED_LATENCY_MS);
         }
         self.min_latency_ms = self.min_latency_ms.min(latency_ms);
@@ -242,43 +327,49 @@ impl Window {
             .max(self.round_trip_ms.saturating_mul(TRANSFER_ROUND_TRIP_COUNT));
         let duration_ms = now_ms.saturating_sub(mark.time_ms);
         let rate = compute_rate(self.delivered_bytes.saturating_sub(mark.delivered_bytes), duration_ms);
-        // Slots also spend time in look-ups and waits, so the rate alone may be too low to raise a limit that binds.
-        let binding_bytes = if self.lane.waiting_slots.is_empty() || is_bulk { 0 } else { count_request_bytes(size) };
-        let headroom_bytes = binding_bytes.saturating_mul(target_ms.saturating_sub(latency_ms)).div_ceil(target_ms);
-        let raised_bytes = if headroom_bytes > 0 { self.limit_bytes.saturating_add(headroom_bytes) } else { 0 };
-        let sampled_bytes =
-            (rate.saturating_mul(target_ms) / 1_000).max(raised_bytes).clamp(MIN_LIMIT_BYTES, MAX_LIMIT_BYTES);
-        // A quick pass at a low rate shows only that there was little to send. A round of slow ones halves the limit.
         let is_slow = latency_ms > target_ms;
-        let decrease_bytes = if is_slow { count_request_bytes(size) / 2 } else { 0 };
-        // Holders acknowledge much faster than they seal, so a fast increase would only fill their backlog again.
-        let is_cautious = now_ms < self.caution_end_ms;
-        let increase_bytes = if is_cautious { count_request_bytes(size) / CAUTIOUS_INCREASE_DIVISOR } else { u64::MAX };
-        let sampled_bytes = sampled_bytes.min(self.limit_bytes.saturating_add(increase_bytes));
-        self.limit_bytes = self.limit_bytes.saturating_sub(decrease_bytes).max(sampled_bytes);
+        let waiting_lanes = [&self.lane, &self.migration_lane].map(|lane| !lane.waiting_slots.is_empty());
+        for (limit, has_waiting_slots) in [&mut self.limit, &mut self.bulk_limit].into_iter().zip(waiting_lanes) {
+            // Slots also spend time in look-ups and waits, so the rate alone may be too low to raise a limit that binds.
+            let binding_bytes = if has_waiting_slots && !is_bulk { count_request_bytes(size) } else { 0 };
+            let headroom_bytes = binding_bytes.saturating_mul(target_ms.saturating_sub(latency_ms)).div_ceil(target_ms);
+            let raised_bytes = if headroom_bytes > 0 { limit.bytes.saturating_add(headroom_bytes) } else { 0 };
+            let sampled_bytes =
+                (rate.saturating_mul(target_ms) / 1_000).max(raised_bytes).clamp(MIN_LIMIT_BYTES, MAX_LIMIT_BYTES);
+            // A quick pass at a low rate shows only that there was little to send. A round of slow ones halves the limit.
+            let decrease_bytes = if is_slow { count_request_bytes(size) / 2 } else { 0 };
+            // Holders acknowledge much faster than they seal, so a fast increase would only fill their backlog again.
+            let is_cautious = now_ms < limit.caution_end_ms;
+            let increase_bytes =
+                if is_cautious { count_request_bytes(size) / CAUTIOUS_INCREASE_DIVISOR } else { u64::MAX };
+            let sampled_bytes = sampled_bytes.min(limit.bytes.saturating_add(increase_bytes));
+            limit.bytes = limit.bytes.saturating_sub(decrease_bytes).max(sampled_bytes);
+        }
         self.delivery_rate = rate.max(if is_slow { self.delivery_rate / 2 } else { self.delivery_rate });
-        let paced_bytes = self.limit_bytes.saturating_add(self.limit_bytes / 2);
+        let paced_bytes = self.get_limit(kind).bytes.saturating_mul(3) / 2;
         self.pacing_rate = (duration_ms > target_ms / 2).then(|| compute_rate(paced_bytes, target_ms));
     }
 
-    /// Notes that all volumes are busy, which halves the limit at most once in the target latency.
+    /// Notes that all volumes for the lane of `kind` are busy, which halves its limit at most once in the target latency.
     ///
     /// One long pause counts once, or the limit would be at its minimum when the volumes have room again.
-    pub(crate) fn record_overload(&mut self, now_ms: u64) {
-        self.caution_end_ms = now_ms.saturating_add(CAUTION_DURATION_MS);
-        if self.next_decrease_ms <= now_ms
-            && self.acknowledged_start_ms >= self.next_decrease_ms.saturating_sub(MIN_TARGET_LATENCY_MS)
+    pub(crate) fn record_overload(&mut self, now_ms: u64, kind: LaneKind) {
+        let acknowledged_start_ms = self.acknowledged_start_ms;
+        let limit = self.get_limit(kind);
+        limit.caution_end_ms = now_ms.saturating_add(CAUTION_DURATION_MS);
+        if limit.next_decrease_ms <= now_ms
+            && acknowledged_start_ms >= limit.next_decrease_ms.saturating_sub(MIN_TARGET_LATENCY_MS)
         {
-            self.next_decrease_ms = now_ms.saturating_add(MIN_TARGET_LATENCY_MS);
-            self.limit_bytes = (self.limit_bytes / 2).max(MIN_LIMIT_BYTES);
+            limit.next_decrease_ms = now_ms.saturating_add(MIN_TARGET_LATENCY_MS);
+            limit.bytes = (limit.bytes / 2).max(MIN_LIMIT_BYTES);
         }
     }
 
     /// Returns the time at which a pass should begin.
     ///
     /// Transfers that start together on a full link also end together, and leave it idle until they are acknowledged.
-    pub(crate) fn reserve_start_time(&mut self, now_ms: u64, size: u64, is_bulk: bool) -> u64 {
-        let (rate, lane) = (self.pacing_rate, self.get_lane(if is_bulk { LaneKind::Bulk } else { LaneKind::Ordinary }));
+    pub(crate) fn reserve_start_time(&mut self, now_ms: u64, size: u64, kind: LaneKind) -> u64 {
+        let (rate, lane) = (self.pacing_rate, self.get_lane(kind));
         let Some(rate) = rate.filter(|_| !lane.waiting_slots.is_empty()) else { return now_ms };
         let gap_us = count_request_bytes(size).saturating_mul(1_000_000).div_ceil(rate).min(MAX_PACING_GAP_US);
         let start_us = lane.next_start_us.max(now_ms.saturating_mul(1_000));
@@ -296,7 +387,8 @@ impl Window {
 
     /// Returns one transfer's equal share of the delivery rate, in bytes a second.
     pub(crate) fn get_transfer_rate(&self) -> u64 {
-        let transfer_count = [&self.light_lane, &self.lane, &self.bulk_lane].iter().map(|it| it.running_count).sum();
+        let lanes = [&self.light_lane, &self.lane, &self.migration_lane, &self.bulk_lane];
+        let transfer_count = lanes.iter().map(|it| it.running_count).sum();
         self.delivery_rate.checked_div(transfer_count).unwrap_or(self.delivery_rate).max(MIN_BODY_BYTES_PER_SECOND)
     }
 
@@ -315,24 +407,17 @@ impl Window {
         is_permitted
     }
 
+    fn get_limit(&mut self, kind: LaneKind) -> &mut Limit {
+        if kind <= LaneKind::Ordinary { &mut self.limit } else { &mut self.bulk_limit }
+    }
+
     fn get_lane(&mut self, kind: LaneKind) -> &mut Lane {
         match kind {
             LaneKind::Light => &mut self.light_lane,
             LaneKind::Ordinary => &mut self.lane,
+            LaneKind::Migration => &mut self.migration_lane,
             LaneKind::Bulk => &mut self.bulk_lane,
         }
-    }
-}
-
-fn increment_count<K: Ord>(counts: &mut BTreeMap<K, u64>, key: K) -> u64 {
-    let count = counts.entry(key).or_default();
-    *count = count.saturating_add(1);
-    *count
-}
-
-fn decrement_count<K: Ord>(counts: &mut BTreeMap<K, u64>, key: K) {
-    if let Some(count @ 2..) = counts.remove(&key) {
-        counts.insert(key, count.saturating_sub(1));
     }
 }
 

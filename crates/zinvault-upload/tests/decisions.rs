@@ -360,3 +360,25 @@ fn bytes_that_went_ahead_of_their_pass_do_not_make_the_link_seem_fast() {
     };
     assert_eq!((count_admitted_files(true), count_admitted_files(false)), (4, 34));
 }
+
+#[test]
+fn migration_uses_the_bulk_volumes_and_its_overload_delays_no_filing_of_its_account() {
+    let mut fixture = Fixture::with_order(280_000);
+    let slots = Vec::from_iter((0..100).map(|_| fixture.upload.enqueue_pass(&mut fixture.context)));
+    let started_count = std::iter::from_fn(|| fixture.context.window.poll_slot()).count();
+    let (mut pass, target) = (fixture.start_pass(), Target { operator_id: OperatorId([9; 32]), volume_id: Some(9) });
+    fixture.context.now_ms += 1_000;
+    assert_eq!(fixture.take_actions(&mut pass), [PassAction::StartTransfer(target)]);
+    let error = TransferError::Refused(WireError::new_busy(RetryScope::Holder, 500, "busy"));
+    pass.handle_result(&mut fixture.context, &target, Err(TransferFailure { error, description: String::new() }));
+    assert_eq!((fixture.take_actions(&mut pass), started_count < 20), (Vec::new(), true));
+
+    let migration = std::mem::replace(&mut fixture.upload, Fixture::new(280_000).upload.with_flow(2));
+    let mut pass = fixture.start_pass();
+    let actions = fixture.take_actions(&mut pass);
+    assert!(matches!(actions[..], [PassAction::StartTransfer(Target { volume_id: Some(0..4), .. })]), "{actions:?}");
+
+    slots.into_iter().for_each(|slot| fixture.context.window.release_slot(slot));
+    fixture.upload = migration;
+    assert!(fixture.run_pass([]).1[0] < 4);
+}

@@ -11,7 +11,7 @@ use tokio::sync::Semaphore;
 use zinvault_config::address::{AddressPolicy, parse_operator_url, to_host_and_port};
 use zinvault_config::fit_to_file_limit;
 use zinvault_ledger::ids::NetworkId;
-use zinvault_ledger::upload_order::MAX_OPEN_VOLUMES;
+use zinvault_ledger::upload_order::BASE_OPEN_VOLUMES;
 
 use super::directory::PREFERRED_OPERATOR_COUNT;
 
@@ -132,7 +132,7 @@ impl ConnectionPools {
 
     /// Divides the idle connections among `node_count` nodes, and those for uploads among the entry holders.
     pub fn set_node_count(&self, node_count: usize) {
-        self.uploads.set_node_count(node_count.min(MAX_OPEN_VOLUMES));
+        self.uploads.set_node_count(node_count.min(BASE_OPEN_VOLUMES));
         self.queries.set_node_count(node_count);
     }
 

@@ -51,8 +51,8 @@ impl Ingest<'_> {
     ///
     /// A co-holder's limits apply, which bounds the work for deals that no block records. The table is a separate one,
     /// so such deals cannot make the operator refuse an upload.
-    pub fn reserve_early_copy(&mut self, keyed: &KeyedDeal) -> Option<DealId> {
-        self.state.reservations.reserve_early_copy(self.context, keyed).ok()
+    pub fn reserve_early_copy(&mut self, keyed: &KeyedDeal, volume_id: VolumeId) -> Option<DealId> {
+        self.state.reservations.reserve_early_copy(self.context, keyed, volume_id).ok()
     }
 
     /// Ends the transfer that [`Self::reserve_early_copy`] has started.
@@ -78,7 +78,9 @@ impl Ingest<'_> {
     /// of the volume or `sender` is no holder of it.
     pub fn reserve_standby_copies(&mut self, sender: &PublicKey, offer: &DealOffer) -> Option<Vec<bool>> {
         self.plan_segment_route(Some(sender), offer.volume_id).filter(|route| route.role == SealerRole::Standby)?;
-        let reserve_copy = |keyed| self.reserve_early_copy(keyed).map(|id| self.finish_early_copy(&id, true)).is_some();
+        let reserve_copy = |keyed| {
+            self.reserve_early_copy(keyed, offer.volume_id).map(|id| self.finish_early_copy(&id, true)).is_some()
+        };
         Some(offer.deals.iter().map(reserve_copy).collect())
     }
 }

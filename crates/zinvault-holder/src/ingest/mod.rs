@@ -175,9 +175,9 @@ pub struct Ingest<'a> {
 
 impl Ingest<'_> {
     /// Checks a client's `deal` against the ledger, and reserves its price, its sealing time and its disk space.
-    pub fn reserve_upload(&mut self, deal: &Deal) -> Result<DealId, WireError> {
+    pub fn reserve_upload(&mut self, deal: &Deal, requested_id: Option<VolumeId>) -> Result<DealId, WireError> {
         self.update_for_tip();
-        self.state.reservations.reserve_deal(self.context, deal, true)
+        self.state.reservations.reserve_deal(self.context, deal, requested_id, true)
     }
 
     /// Returns the answer to a co-holder's probe.
@@ -229,7 +229,8 @@ impl Ingest<'_> {
         if let (Some(volume_id), Destination::Relay) = (requested_id, destination) {
             return Err(Destination::build_wrong_holder_error(volume_id));
         }
-        let (deal_id, timeout_ms) = (self.reserve_upload(deal)?, get_request_timeout_ms(self.context.parameters()));
+        let (deal_id, timeout_ms) =
+            (self.reserve_upload(deal, requested_id)?, get_request_timeout_ms(self.context.parameters()));
         self.state
             .grants
             .insert(deal_id, Grant { deal: *deal, destination, end_ms: self.context.add_delay(timeout_ms) });
@@ -285,7 +286,7 @@ impl Ingest<'_> {
             return Err(convert_deal_error(DealError::VolumeClosed { volume_id: volume.id }));
         }
         reservations::check_signing_key(state, keyed)?;
-        self.state.reservations.reserve_deal(self.context, &keyed.deal, false)
+        self.state.reservations.reserve_deal(self.context, &keyed.deal, Some(volume.id), false)
     }
 
     /// Runs only when an upload needs it, so that an idle holder does little work for a block.

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use zinvault_ledger::batch::Batch;
 use zinvault_ledger::ids::VolumeId;
 use zinvault_ledger::records::{Acknowledgement, DealBatch, KeyedDeal};
+use zinvault_ledger::state::State;
 use zinvault_wire::{ErrorCode, RetryScope, VolumeRateLimiter, WireError};
 
 use super::volume_selection::{get_writable_volume, list_co_holders};
@@ -31,6 +32,10 @@ const ROUND_TRIP_LINK_DELAYS: u64 = 4;
 const QUEUE_DELAY_FACTOR: u64 = 2;
 /// At this delay it takes no uploads.
 const MAX_QUEUE_DELAY_MS: u64 = 500;
+/// All bulk volumes together aim at this rate of batches with small files, since every node verifies each batch.
+const BULK_BATCHES_PER_SECOND: u64 = 16;
+/// Bounds the latency that this adds.
+const MIN_BULK_BATCHES_PER_TIME_UNIT: u64 = 10;
 
 /// Uploads that have been offered to the co-holders of one volume.
 struct Group {
@@ -84,6 +89,10 @@ impl Replications {
                 wait_ms,
                 format!("a holder of volume {volume_id} is busy"),
             ));
+        }
+        // Only the backlog of its sealers limits a bulk volume.
+        if context.tip().is_bulk_volume(volume_id) {
+            return Ok(());
         }
         if let wait_ms @ 1.. = rate_limiter.get_ready_ms().saturating_sub(now_ms) {
             let message = format!("volume {volume_id} is at its rate limit");
@@ -159,8 +168,11 @@ impl Ingest<'_> {
         let queue = self.state.replications.queues.entry(volume_id).or_default();
         queue.byte_count = 0;
         let lag_ms = self.context.view.queue_delay_ms.min(MAX_QUEUE_DELAY_MS).saturating_mul(QUEUE_DELAY_FACTOR);
-        queue.next_group_ms =
-            self.context.add_delay(compute_batch_interval_ms(self.context.tip()).saturating_add(lag_ms));
+        let interval_ms = match self.context.tip() {
+            tip if tip.is_bulk_volume(volume_id) => compute_bulk_interval_ms(tip),
+            tip => compute_batch_interval_ms(tip),
+        };
+        queue.next_group_ms = self.context.add_delay(interval_ms.saturating_add(lag_ms));
         let uploads = std::mem::take(&mut queue.uploads);
         self.start_group(volume_id, uploads, false);
     }
@@ -260,6 +272,12 @@ impl Ingest<'_> {
     fn refuse_uploads(&mut self, upload_ids: Vec<UploadId>, error: WireError) {
         self.push_action(IngestAction::RefuseUploads { error, upload_ids });
     }
+}
+
+/// Computes the least time between two batches of a bulk volume that are not full.
+fn compute_bulk_interval_ms(tip: &State) -> u64 {
+    let interval_ms = (tip.count_required_volumes(true) as u64).saturating_mul(1000) / BULK_BATCHES_PER_SECOND;
+    interval_ms.min(tip.parameters().time_unit_ms() / MIN_BULK_BATCHES_PER_TIME_UNIT)
 }
 
 fn is_answer_of(acknowledgement: &Acknowledgement, co_holder: &CoHolder, offer: &DealOffer) -> bool {

@@ -2,7 +2,7 @@
 
 use zinvault_ledger::deal::Deal;
 use zinvault_ledger::error::DealError;
-use zinvault_ledger::ids::{Credits, DealId};
+use zinvault_ledger::ids::{Credits, DealId, VolumeId};
 use zinvault_ledger::records::KeyedDeal;
 use zinvault_ledger::state::State;
 use zinvault_ledger::upload_order::UploadVolume;
@@ -47,19 +47,31 @@ impl Reservations {
         volume: &Volume,
         deal: &Deal,
     ) -> Result<(), WireError> {
-        let unrecorded_bytes =
-            self.table.get_volume_bytes(volume.id, deal, context.parameters().is_bulk_file(deal.size));
+        let is_bulk = context.parameters().is_bulk_file(deal.size) || context.tip().is_bulk_volume(volume.id);
+        let unrecorded_bytes = self.table.get_volume_bytes(volume.id, deal, is_bulk);
         self.sealer_limits.check_deal(context, order, volume, deal, unrecorded_bytes)
     }
 
-    pub fn reserve_deal(&mut self, context: &Context, deal: &Deal, is_entry_holder: bool) -> Result<DealId, WireError> {
-        let (price, balance, capacity) = self.find_limits(context, deal, is_entry_holder)?;
+    /// `volume_id` is the volume that the sender has named, and selects the budget.
+    pub fn reserve_deal(
+        &mut self,
+        context: &Context,
+        deal: &Deal,
+        volume_id: Option<VolumeId>,
+        is_entry_holder: bool,
+    ) -> Result<DealId, WireError> {
+        let (price, balance, capacity) = self.find_limits(context, deal, volume_id, is_entry_holder)?;
         self.table.reserve_deal(deal, price, balance, &capacity).map_err(convert_admission_error)
     }
 
-    pub fn reserve_early_copy(&mut self, context: &Context, keyed: &KeyedDeal) -> Result<DealId, WireError> {
+    pub fn reserve_early_copy(
+        &mut self,
+        context: &Context,
+        keyed: &KeyedDeal,
+        volume_id: VolumeId,
+    ) -> Result<DealId, WireError> {
         check_signing_key(context.tip(), keyed)?;
-        let (price, balance, capacity) = self.find_limits(context, &keyed.deal, false)?;
+        let (price, balance, capacity) = self.find_limits(context, &keyed.deal, Some(volume_id), false)?;
         self.early_table.reserve_deal(&keyed.deal, price, balance, &capacity).map_err(convert_admission_error)
     }
 
@@ -75,6 +87,7 @@ impl Reservations {
         &mut self,
         context: &Context,
         deal: &Deal,
+        volume_id: Option<VolumeId>,
         is_entry_holder: bool,
     ) -> Result<(Credits, Credits, Capacity), WireError> {
         require_synced(context)?;
@@ -82,7 +95,9 @@ impl Reservations {
         let price = context.tip().check_deal(deal).map_err(convert_deal_error)?;
         let balance = context.tip().get_account(&deal.account_id).map_or(0, |account| account.balance);
         let capacity = *self.capacity.get_or_insert_with(|| Capacity::new(context.tip(), &context.operator_id));
-        let capacity = Capacity { free_disk_bytes: context.free_disk_bytes, ..capacity };
+        let is_bulk_volume = volume_id.is_some_and(|volume_id| context.tip().is_bulk_volume(volume_id));
+        let bulk_threshold = if is_bulk_volume { 0 } else { capacity.bulk_threshold };
+        let capacity = Capacity { free_disk_bytes: context.free_disk_bytes, bulk_threshold, ..capacity };
         Ok((price, balance, capacity.scale_for_role(is_entry_holder)))
     }
 }

@@ -31,6 +31,14 @@ const INITIAL_LIMIT_BYTES_PER_MS: u64 = 2 * TARGET_VOLUME_RATE / 1_000;
 /// The rest of a limit is for light accounts.
 const HEAVY_ACCOUNT_PERCENT: u64 = 60;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum FileClass {
+    Ordinary,
+    /// A small file in a bulk volume.
+    Migrated,
+    Bulk,
+}
+
 /// A sealer's limit when it was last late.
 struct MeasuredLimit {
     time_ms: u64,
@@ -93,7 +101,12 @@ impl SealerLimits {
         deal: &Deal,
         unrecorded: UnrecordedDeals,
     ) -> Result<(), WireError> {
-        let (tip, is_bulk) = (context.tip(), context.parameters().is_bulk_file(deal.size));
+        let tip = context.tip();
+        let class = match context.parameters().is_bulk_file(deal.size) {
+            true => FileClass::Bulk,
+            false if tip.is_bulk_volume(volume.id) => FileClass::Migrated,
+            false => FileClass::Ordinary,
+        };
         let (mut max_used_percent, mut admitted_percents, mut is_overloaded) = (0, Vec::new(), false);
         for sealer_id in volume.list_sealer_ids() {
             let measure_load = || SealerLoad::new(context, order, sealer_id, self.measured_limits.get(&sealer_id));
@@ -103,7 +116,7 @@ impl SealerLimits {
             let limit_bytes =
                 load.limit_bytes.min(if is_holder { compute_window_bytes(tip, &sealer_id) } else { u64::MAX });
             let compute_percent = |unrecorded_bytes| {
-                load.estimate_used_bytes(volume.id, is_bulk, unrecorded_bytes)
+                load.estimate_used_bytes(volume.id, class, unrecorded_bytes)
                     .saturating_mul(100)
                     .div_ceil(limit_bytes.max(1))
             };
@@ -162,8 +175,9 @@ impl SealerLoad {
             }
         }
         for volume in tip.list_waiting_volumes(sealer_id) {
+            let is_bulk_volume = tip.is_bulk_volume(volume.id);
             for unsealed in list_unsealed_appends(volume, sealer_id) {
-                let is_bulk = tip.parameters().is_bulk_file(unsealed.mean_file_bytes);
+                let is_bulk = is_bulk_volume || tip.parameters().is_bulk_file(unsealed.mean_file_bytes);
                 let cost_bytes = select_class(volume_bytes.each_mut(), is_bulk).entry(volume.id).or_default();
                 *cost_bytes = cost_bytes.saturating_add(unsealed.cost_bytes);
             }
@@ -174,15 +188,15 @@ impl SealerLoad {
         Self { volume_bytes, limit_bytes, is_overloaded: limit_bytes < normal_bytes }
     }
 
-    fn estimate_used_bytes(&self, volume_id: VolumeId, is_bulk: bool, unrecorded_bytes: u64) -> u64 {
-        let volume_bytes = select_class(self.volume_bytes.each_ref(), is_bulk);
+    fn estimate_used_bytes(&self, volume_id: VolumeId, class: FileClass, unrecorded_bytes: u64) -> u64 {
+        let volume_bytes = select_class(self.volume_bytes.each_ref(), class != FileClass::Ordinary);
         let (own_bytes, volume_count) = (volume_bytes.get(&volume_id).copied(), volume_bytes.len() as u64);
         let scale = |bytes: u64| bytes.saturating_mul(volume_count.saturating_add(own_bytes.is_none().into()));
         let (own_bytes, total_bytes) =
             (own_bytes.unwrap_or(0), volume_bytes.values().copied().fold(0, u64::saturating_add));
         // The entry holders of the sealer's other volumes have probably admitted as much as this one.
         let add_unrecorded = |bytes: u64| bytes.saturating_add(scale(unrecorded_bytes));
-        match (self.is_overloaded, is_bulk) {
+        match (self.is_overloaded, class == FileClass::Bulk) {
             (false, false) => add_unrecorded(total_bytes),
             // One very large file keeps others only from its own volume.
             (false, true) => own_bytes,

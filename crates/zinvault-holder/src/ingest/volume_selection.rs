@@ -4,7 +4,7 @@ use zinvault_ledger::crypto::PublicKey;
 use zinvault_ledger::deal::Deal;
 use zinvault_ledger::ids::{OperatorId, VolumeId};
 use zinvault_ledger::operator::OperatorKeys;
-use zinvault_ledger::upload_order::{MAX_OPEN_VOLUMES, UploadVolume, VolumeRole};
+use zinvault_ledger::upload_order::{BASE_OPEN_VOLUMES, UploadVolume, VolumeRole};
 use zinvault_ledger::volume::{Replica, Volume};
 use zinvault_wire::{ErrorCode, RetryScope, WireError};
 
@@ -81,7 +81,7 @@ impl Ingest<'_> {
         let is_bulk = state.parameters().is_bulk_file(deal.size);
         self.check_co_holders(volume, is_bulk, &is_connected)?;
         // In a small network, the active volumes may be the only ones whose holders are all up.
-        let is_reserved_for_small_files = self.state.order.len() == MAX_OPEN_VOLUMES
+        let is_reserved_for_small_files = self.state.order.len() >= BASE_OPEN_VOLUMES
             && matches!(listed, Some(UploadVolume { is_bulk: false, role: VolumeRole::Active, .. }));
         self.state.reservations.check_sealers(self.context, &self.state.order, volume, deal)?;
         if !is_bulk {

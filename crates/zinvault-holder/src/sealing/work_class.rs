@@ -1,9 +1,8 @@
 //! How running tasks share the sealing threads, and how often they make their progress durable.
 
-use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::state::State;
 
-use super::{TaskKind, get_sealing_window_ms};
+use super::{SealingTask, TaskKind, get_sealing_window_ms};
 
 /// Each commit takes two rounds of syncs.
 const MAX_COMMITS_PER_TIME_UNIT: u64 = 40;
@@ -13,7 +12,7 @@ const MAX_COMMITS_PER_TIME_UNIT: u64 = 40;
 pub enum WorkClass {
     /// Uploads whose seal records are due in the next block.
     Upload,
-    /// Uploads with a bulk file. Under overload they must still progress fast enough not to be released.
+    /// Uploads with a bulk file, or in a bulk volume. Under overload they must still progress fast enough not to be released.
     LargeUpload,
     /// Parity, background copies, and the missed windows of a refresh.
     Bulk,
@@ -48,8 +47,10 @@ impl WorkClass {
     }
 
     /// Selects the queue of a task whose largest missing file has `max_file_bytes`.
-    pub fn select(parameters: &Parameters, kind: TaskKind, needs_peers: bool, max_file_bytes: u64) -> Self {
-        match (needs_peers && kind != TaskKind::Standby, parameters.is_bulk_file(max_file_bytes)) {
+    pub fn select(state: &State, task: &SealingTask, needs_peers: bool, max_file_bytes: u64) -> Self {
+        let kind = task.kind;
+        let is_bulk = state.parameters().is_bulk_file(max_file_bytes) || state.is_bulk_volume(task.volume_id);
+        match (needs_peers && kind != TaskKind::Standby, is_bulk) {
             _ if kind.is_background() => Self::Bulk,
             (true, _) => Self::Repair,
             (false, true) => Self::LargeUpload,

@@ -49,7 +49,7 @@ impl Fixture {
 
     fn admit_deal(&mut self, deal: &Deal, is_connected: bool) -> Result<Destination, WireError> {
         let mut ingest = self.entry.holder.access_ingest(self.entry.now_ms);
-        ingest.reserve_upload(deal)?;
+        ingest.reserve_upload(deal, Some(self.volume_id))?;
         ingest.admit_upload(deal, Some(self.volume_id), |_| is_connected)
     }
 
@@ -161,7 +161,7 @@ fn each_co_holder_supplies_one_standby_which_takes_a_bounded_amount_from_holders
     assert_eq!(ingest.reserve_standby_copies(&get_key(&supplied_ids[1]), &offer), None);
     let accepted = ingest.reserve_standby_copies(&entry_key, &offer).unwrap();
     assert!(accepted[0] && !accepted[999]);
-    assert!(ingest.reserve_upload(&offer.deals[999].deal).is_ok());
+    assert!(ingest.reserve_upload(&offer.deals[999].deal, None).is_ok());
     assert_eq!(fixture.entry.holder.access_ingest(0).reserve_standby_copies(&entry_key, &offer), None);
 }
 

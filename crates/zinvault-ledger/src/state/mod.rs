@@ -118,6 +118,8 @@ pub(crate) struct Globals {
     pub(crate) expiry_lag_ms: u64,
     #[borsh(skip)]
     pub(crate) moves: crate::transition::Moves,
+    #[borsh(skip)]
+    pub(crate) queue_growth: crate::upload_order::QueueGrowth,
 }
 
 /// The ledger after the block `tip_hash`.

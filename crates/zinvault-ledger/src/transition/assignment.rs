@@ -12,7 +12,6 @@ use crate::outcome::Outcome;
 use crate::parameters::{Parameters, multiply_divide};
 use crate::random::RandomStream;
 use crate::state::compute_queue_distance;
-use crate::upload_order::MAX_OPEN_VOLUMES;
 use crate::volume::Volume;
 
 /// The band has at least this many operators, if that many are eligible.
@@ -97,7 +96,7 @@ impl Transition<'_> {
         }
 
         self.prune_volume_queue();
-        if is_lazy && self.state.globals.volume_queue.volumes.len() < MAX_OPEN_VOLUMES {
+        if is_lazy && self.state.find_missing_class().is_some() {
             candidates = self.list_candidates();
         }
         while let Some(holder_ids) = self.choose_holders(&candidates) {
@@ -107,7 +106,7 @@ impl Transition<'_> {
             volume.has_extra_standby = self.state.allows_extra_standby(&volume);
             self.state.put_volume(volume);
             if self.state.rules().has_upload_order {
-                self.state.globals.volume_queue.push_volume(volume_id);
+                self.state.queue_volume(volume_id);
             }
             self.outcomes.push(Outcome::VolumeOpened { volume_id, holder_ids });
             holder_ids.iter().for_each(|holder_id| self.update_candidate(&mut candidates, holder_id));
@@ -153,9 +152,7 @@ impl Transition<'_> {
 
     /// Draws the holders of a new volume, unless enough volumes are open or too few operators can take one.
     fn choose_holders(&mut self, candidates: &[Candidate]) -> Option<[OperatorId; REPLICA_COUNT]> {
-        if self.state.globals.volume_queue.volumes.len() >= MAX_OPEN_VOLUMES {
-            return None;
-        }
+        self.state.find_missing_class()?;
         let Parameters { volume_bytes, max_open_volumes, .. } = *self.parameters;
         let catch_up_volumes = self.parameters.catch_up_volumes();
         // A quarter of the slots stays free, or the holders of a closing volume would be drawn together again.

@@ -9,6 +9,7 @@ use crate::outcome::AppendedDeals;
 use crate::parameters::Parameters;
 use crate::state::State;
 use crate::test_utils::build_genesis;
+use crate::upload_order::{BASE_OPEN_VOLUMES, MAX_OPEN_VOLUMES};
 use crate::volume::Volume;
 
 const MONTH_MS: u64 = 30 * 86_400_000;
@@ -25,6 +26,8 @@ pub(super) enum Strategy {
     FillOtherVolumes,
     /// It lets no volume with an honest holder and a member save anything.
     StallMixedVolumes,
+    /// It keeps the queue at its greatest length and moves its own volumes to the front, both at no cost.
+    InflateQueue,
 }
 
 pub(super) struct Month {
@@ -79,7 +82,14 @@ pub(super) fn run_month(genesis: &Genesis, strategy: Strategy) -> Month {
     let volume_count = COPIES_PER_OPERATOR * genesis.founders.len() / REPLICA_COUNT;
     while month.client_volumes.len() < volume_count {
         let order = month.state.list_upload_volumes();
-        let volume_id = order.iter().find(|volume| !volume.is_bulk).unwrap().volume_id;
+        let ordinary_ids = || order.iter().filter(|volume| !volume.is_bulk).map(|volume| volume.volume_id);
+        let mut volume_id = ordinary_ids().next().unwrap();
+        if strategy == Strategy::InflateQueue {
+            month.state.globals.volume_queue.rates[0] = 1 << 40;
+            // The other volumes of the queue stay unused, so that they are drawn again.
+            let own_id = ordinary_ids().find(|&id| month.count_members(id) == REPLICA_COUNT);
+            volume_id = own_id.or(ordinary_ids().next_back()).unwrap();
+        }
         if strategy == Strategy::StallMixedVolumes && (1..REPLICA_COUNT).contains(&month.count_members(volume_id)) {
             month.end_turn(volume_id, false);
             continue;
@@ -91,7 +101,7 @@ pub(super) fn run_month(genesis: &Genesis, strategy: Strategy) -> Month {
         let junk_id = match strategy {
             Strategy::FillOwnVolumes => volume_ids.max_by_key(|&id| month.count_members(id)),
             Strategy::FillOtherVolumes => volume_ids.min_by_key(|&id| month.count_members(id)),
-            Strategy::Nothing | Strategy::StallMixedVolumes => continue,
+            Strategy::Nothing | Strategy::StallMixedVolumes | Strategy::InflateQueue => continue,
         };
         month.end_turn(junk_id.unwrap(), true);
     }
@@ -119,6 +129,11 @@ fn is_month_fair(operator_count: usize, strategy: Strategy) -> bool {
     let parameters = Parameters { standby_count: 0, ..Parameters::production() };
     let month = run_month(&build_uneven_genesis(parameters, operator_count), strategy);
     let ((min_share, max_share), own_share) = (month.compute_honest_share_range(), month.compute_whole_volume_share());
+    let (draw_count, volume_count) = (month.state.next_volume_id() as usize, month.client_volumes.len());
+    println!("{draw_count} draws for {volume_count} volumes");
+    // Version 4 allowed a third more draws than fills, and those of volumes that reach their age limit.
+    let aged_count = BASE_OPEN_VOLUMES * (MONTH_MS / month.state.parameters().volume_age_ms) as usize;
+    assert!(strategy != Strategy::InflateQueue || draw_count <= volume_count * 4 / 3 + aged_count + MAX_OPEN_VOLUMES);
     println!("{strategy:?}: {min_share:.3} to {max_share:.3} of the share; {own_share:.3} in the coalition's volumes");
     // The honest operators get the bytes that a stalling coalition gives up.
     min_share >= 0.9 && (max_share <= 1.1 || strategy == Strategy::StallMixedVolumes) && own_share <= 0.05
@@ -127,8 +142,8 @@ fn is_month_fair(operator_count: usize, strategy: Strategy) -> bool {
 fn check_strategies(operator_count: usize) {
     use Strategy::*;
 
-    let strategies = [Nothing, FillOwnVolumes, FillOtherVolumes, StallMixedVolumes];
-    assert_eq!(strategies.map(|strategy| is_month_fair(operator_count, strategy)), [true; 4]);
+    let strategies = [Nothing, FillOwnVolumes, FillOtherVolumes, StallMixedVolumes, InflateQueue];
+    assert_eq!(strategies.map(|strategy| is_month_fair(operator_count, strategy)), [true; 5]);
 }
 
 #[test]

@@ -1,10 +1,12 @@
 //! The order of open volumes, and what holders and paying clients can do to it.
 
+use zinvault_ledger::batch::Batch;
+use zinvault_ledger::deal::Deal;
 use zinvault_ledger::ids::VolumeId;
 use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::records::OperatorAction;
 use zinvault_ledger::test_utils::*;
-use zinvault_ledger::upload_order::{MAX_OPEN_VOLUMES, TARGET_VOLUME_RATE, UploadVolume, VolumeRole};
+use zinvault_ledger::upload_order::{BASE_OPEN_VOLUMES, TARGET_VOLUME_RATE, UploadVolume, VolumeRole};
 
 use crate::support::*;
 
@@ -37,7 +39,7 @@ fn migration_leaves_a_short_queue_and_keeps_every_saved_file() {
     run_uploads(&mut chain, &volume_ids[100..]);
     chain.activate_next_version();
     chain.run_block(Vec::new());
-    assert!(chain.state.list_open_volumes().map(|volume| volume.id).eq(volume_ids[..MAX_OPEN_VOLUMES].to_vec()));
+    assert!(chain.state.list_open_volumes().map(|volume| volume.id).eq(volume_ids[..BASE_OPEN_VOLUMES].to_vec()));
     assert!(volume_ids[100..].iter().all(|&id| get_volume(&chain, id).saved_prefix.deal_count == 1));
     assert_eq!([VolumeRole::Active, VolumeRole::Spare].map(|role| list_ordinary_ids(&chain, role).len()), [4, 28]);
 }
@@ -63,8 +65,8 @@ fn load_activates_further_volumes_until_it_ends() {
     chain.non_sealer_ids.extend(get_volume(&chain, volume_id).holder_ids());
     let small_deal = chain.build_deal(derive_account_id(0), b"file");
     let deals = (0..60 * TARGET_VOLUME_RATE as u32 / (1 << 19))
-        .map(|sequence| chain.sign_deal(zinvault_ledger::deal::Deal { size: 1 << 19, sequence, ..small_deal }));
-    let batch = zinvault_ledger::batch::Batch::Deals(chain.acknowledge_deals(volume_id, deals.collect()));
+        .map(|sequence| chain.sign_deal(Deal { size: 1 << 19, sequence, ..small_deal }));
+    let batch = Batch::Deals(chain.acknowledge_deals(volume_id, deals.collect()));
     chain.run_block(vec![chain.verify_batch(batch)]);
     assert_matches!(list_ordinary_ids(&chain, VolumeRole::Active).len(), 6..=8);
     chain.run_until(|state| state.get_volume(volume_id).is_none());
@@ -136,4 +138,59 @@ fn report_of_a_silent_holder_closes_the_volume_and_costs_the_reporter_as_much() 
     include_batch(&mut chain, report);
     assert_eq!(find_upload_volume(&chain, volume_id), None);
     assert_eq!(holder_ids.map(|id| get_operator(&chain, id).freeze.slot_count), [1, 1, 0]);
+}
+
+/// Runs a block that gives the first volume of a class `file_count` deals of `size` bytes, which nobody seals.
+fn run_burst(chain: &mut TestChain, is_bulk: bool, file_count: u32, size: u64) {
+    let volume_id =
+        chain.state.list_upload_volumes().iter().find(|volume| volume.is_bulk == is_bulk).unwrap().volume_id;
+    chain.non_sealer_ids.extend(get_volume(chain, volume_id).holder_ids());
+    let small_deal = chain.build_deal(derive_account_id(0), &chain.state.height().to_le_bytes());
+    let deals = (0..file_count).map(|sequence| chain.sign_deal(Deal { size, sequence, ..small_deal }));
+    let batch = Batch::Deals(chain.acknowledge_deals(volume_id, deals.collect()));
+    chain.run_block(vec![chain.verify_batch(batch)]);
+}
+
+/// Counts the open and the active volumes of each class.
+fn count_volumes(chain: &TestChain) -> [(usize, usize); 2] {
+    let order = chain.state.list_upload_volumes();
+    [false, true].map(|is_bulk| {
+        let roles = || order.iter().filter(|volume| volume.is_bulk == is_bulk).map(|volume| volume.role);
+        (roles().count(), roles().filter(|&role| role == VolumeRole::Active).count())
+    })
+}
+
+fn build_large_parameters() -> Parameters {
+    Parameters { volume_bytes: 4 << 30, refresh_window_chunks: 1, price_per_byte: 0, ..build_parameters() }
+}
+
+#[test]
+fn migration_adds_bulk_volumes_and_leaves_those_of_the_filings_alone() {
+    let mut chain = start_chain_with(build_large_parameters().to_version(4), 100);
+    let filing_ids = list_ordinary_ids(&chain, VolumeRole::Active);
+    run_burst(&mut chain, true, 1, 100);
+    chain.activate_next_version();
+    assert_eq!(count_volumes(&chain), [(32, 4), (8, 4)]);
+
+    run_burst(&mut chain, true, 3_900, 1 << 20);
+    let [ordinary_counts, (open_count, active_count)] = count_volumes(&chain);
+    assert!(active_count > BASE_OPEN_VOLUMES && open_count == 2 * active_count, "{open_count}, {active_count}");
+    assert_eq!((ordinary_counts, list_ordinary_ids(&chain, VolumeRole::Active)), ((32, 4), filing_ids));
+
+    // The end of the load closes no volume, since that would give a new draw of holders.
+    let next_volume_id = chain.state.next_volume_id();
+    chain.run_until(|state| state.count_required_volumes(true) == 4);
+    assert_matches!(count_volumes(&chain), [(32, 4), (count, 4)] if count >= open_count - 10);
+    assert!(chain.state.next_volume_id() <= next_volume_id + 10);
+}
+
+#[test]
+fn version_4_opens_no_further_volume_and_one_large_file_opens_few() {
+    let mut chain = start_chain_with(build_large_parameters().to_version(4), 100);
+    run_burst(&mut chain, false, 3_000, 1 << 20);
+    assert_eq!(count_volumes(&chain), [(32, 32), (8, 4)]);
+
+    let mut chain = start_chain_with(build_large_parameters(), 100);
+    run_burst(&mut chain, true, 1, 3 << 30);
+    assert_matches!(count_volumes(&chain), [(32, 4), (8..=16, _)]);
 }

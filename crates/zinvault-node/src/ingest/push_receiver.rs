@@ -81,7 +81,7 @@ async fn begin_transfer(
     if ingest.context.staging.get_file(&deal_id).is_some() {
         return Ok(Some(count_segments(keyed.deal.size)));
     }
-    if ingest.holder.call_ingest(|mut holder| holder.reserve_early_copy(&keyed)).is_none() {
+    if ingest.holder.call_ingest(|mut holder| holder.reserve_early_copy(&keyed, volume_id)).is_none() {
         return Ok(None);
     }
     let result = ingest.start_transfer(Sender::Peer(peer), Some(source_id), keyed, Some(route)).await;

@@ -88,7 +88,7 @@ fn admit_request(ingest: &Ingest, body: &[u8]) -> Result<(Upload, RelayRequest),
     let request: RelayRequest =
         codec::decode(body, MAX_BODY_LENGTH).map_err(|error| WireError::new(ErrorCode::BadRequest, error))?;
     let is_streamed = is_streamed_request(&[request.deal.deal], request.contents.len())?;
-    let upload = Upload::reserve(ingest, request.deal, is_streamed)?;
+    let upload = Upload::reserve(ingest, request.deal, Some(request.volume_id), is_streamed)?;
     let volume_id = admit_relayed_deal(ingest, &request.deal.deal, request.volume_id)?;
     Ok((upload, RelayRequest { volume_id, ..request }))
 }

@@ -23,7 +23,7 @@ use super::streamed_body::stage_streamed_body;
 use super::upload::Upload;
 
 pub(super) async fn handle_admission(ingest: Arc<Ingest>, request: AdmissionRequest) -> Result<(), WireError> {
-    let result = reserve_upload(&ingest, request.deal).and_then(|upload| {
+    let result = reserve_upload(&ingest, request.deal, request.volume_id).and_then(|upload| {
         let is_connected = |peer: &_| ingest.context.network.is_connected(peer);
         ingest.holder.call_ingest(|mut it| it.grant_admission(&upload.deal.deal, request.volume_id, is_connected))
     });
@@ -60,9 +60,9 @@ pub(super) async fn handle_upload(
     }
 }
 
-fn reserve_upload(ingest: &Ingest, signed_deal: SignedDeal) -> Result<Upload, WireError> {
+fn reserve_upload(ingest: &Ingest, signed_deal: SignedDeal, volume_id: Option<VolumeId>) -> Result<Upload, WireError> {
     let max_inline_size = get_max_inline_size(&ingest.context.chain.get_view().tip.state);
-    Upload::reserve(ingest, signed_deal, signed_deal.deal.size > max_inline_size)
+    Upload::reserve(ingest, signed_deal, volume_id, signed_deal.deal.size > max_inline_size)
 }
 
 async fn accept_upload(
@@ -72,7 +72,7 @@ async fn accept_upload(
     resumption: Option<Resumption>,
     reader: &mut BodyReader,
 ) -> UploadResult {
-    let (deal, mut upload) = (signed_deal.deal, reserve_upload(ingest, signed_deal)?);
+    let (deal, mut upload) = (signed_deal.deal, reserve_upload(ingest, signed_deal, requested_id)?);
     let destination = ingest.admit_upload(&deal, requested_id)?;
     let mut contents = Vec::new();
     if deal.catalog_entry.is_some() {

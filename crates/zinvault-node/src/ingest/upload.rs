@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use zinvault_http::quota;
 use zinvault_ledger::deal::SignedDeal;
+use zinvault_ledger::ids::VolumeId;
 use zinvault_ledger::records::KeyedDeal;
 use zinvault_store::staging::VerifiedSmallFile;
 use zinvault_wire::{ErrorCode, WireError};
@@ -28,10 +29,15 @@ pub(super) struct Upload {
 
 impl Upload {
     /// Checks `signed_deal` against the ledger, and reserves the holder's capacity and the memory for it.
-    pub fn reserve(ingest: &Ingest, signed_deal: SignedDeal, is_streamed: bool) -> Result<Self, WireError> {
+    pub fn reserve(
+        ingest: &Ingest,
+        signed_deal: SignedDeal,
+        volume_id: Option<VolumeId>,
+        is_streamed: bool,
+    ) -> Result<Self, WireError> {
         let deal = signed_deal.deal;
         // The reservations precede the signature check, so that a refusal under overload costs no curve arithmetic.
-        let deal_id = ingest.holder.call_ingest(|mut holder| holder.reserve_upload(&deal))?;
+        let deal_id = ingest.holder.call_ingest(|mut holder| holder.reserve_upload(&deal, volume_id))?;
         let _reservation = Reservation { holder: ingest.holder.clone(), deal_id };
         let buffered_bytes: u64 = list_inline_deals(deal, is_streamed).map(|inline| inline.size).sum();
         let _buffer_permit =

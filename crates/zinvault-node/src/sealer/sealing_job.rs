@@ -85,7 +85,7 @@ impl SealingJob {
         let SealingPlan { base, segments } = plan.context(PlanningFailure)?;
         let needs_peers = segments.iter().any(|segment| matches!(segment.source, SegmentSource::Peers));
         let max_file_bytes = segments.iter().map(|segment| segment.entry.size).max().unwrap_or(0);
-        let class = WorkClass::select(self.view.tip.state.parameters(), self.task.kind, needs_peers, max_file_bytes);
+        let class = WorkClass::select(&self.view.tip.state, &self.task, needs_peers, max_file_bytes);
         let commit_interval = Duration::from_millis(get_commit_interval_ms(&self.view.tip.state, self.task.kind));
         let missing_bytes = (self.task.target.chunk_count - base.chunk_count) * CHUNK_BYTES;
         let segments: Arc<[PlannedSegment]> = segments.into();

@@ -52,7 +52,7 @@ impl World {
         volume_id: Option<VolumeId>,
     ) -> Result<(), WireError> {
         self.call_ingest(index, |ingest, is_connected| {
-            let deal_id = ingest.reserve_upload(&deal.deal)?;
+            let deal_id = ingest.reserve_upload(&deal.deal, volume_id)?;
             let result = ingest.grant_admission(&deal.deal, volume_id, is_connected);
             ingest.release_reservation(&deal_id);
             result
@@ -71,7 +71,7 @@ impl World {
         token: UploadId,
     ) -> Result<Destination, WireError> {
         let destination = self.call_ingest(index, |ingest, is_connected| {
-            let deal_id = ingest.reserve_upload(&deal.deal)?;
+            let deal_id = ingest.reserve_upload(&deal.deal, volume_id)?;
             let result = ingest.admit_upload(&deal.deal, volume_id, is_connected);
             if !matches!(result, Ok(Destination::Volume(_))) {
                 ingest.release_reservation(&deal_id);

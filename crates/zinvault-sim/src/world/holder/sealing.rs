@@ -98,7 +98,7 @@ impl World {
             self.deliver_holder_event(index, Event::VersionSealed(template.describe_version(&version)));
             return self.deliver_holder_event(index, Event::SealingFinished { volume_id, result: Ok(()) });
         }
-        let class = WorkClass::select(state.parameters(), task.kind, !is_staged, max_file_bytes);
+        let class = WorkClass::select(state, task, !is_staged, max_file_bytes);
         let source_ids = if task.kind == TaskKind::Standby && !is_retry {
             volume.order_holders_for_standby(&self.nodes[index].operator_id.unwrap_or_default()).into()
         } else {
