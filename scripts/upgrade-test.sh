@@ -7,19 +7,25 @@ releases_directory=$PWD/target/releases
 
 # Each release's commit, and the options that select its tests.
 declare -A test_options=(
-    [223d6c2]='--skip version_2 --skip one_process_at_a_time'
-    [09a35f1]='--skip version_1'
-    [0e3fdce]='--skip version_1 --skip version_2'
-    [fe01e26]='--skip version_1 --skip version_2'
+    [223d6c2]='upgrade::offline:: --skip version_2'
+    [09a35f1]='upgrade::offline::'
+    [0e3fdce]='upgrade::offline:: --skip version_2'
+    [fe01e26]='upgrade::rolling::'
 )
 
-# The releases share a target directory, so that their dependencies are built once.
+# The releases share a target directory, so that their dependencies are built once. A release that only writes data for
+# the offline migration is built without optimizing its slowest crates.
 build_release() {
-    local source_directory=$releases_directory/source
+    local source_directory=$releases_directory/source options=() crate
+    if [[ ${test_options[$1]} == upgrade::offline::* ]]; then
+        for crate in zinvault zinvault-{client,gateway,net,node}; do
+            options+=(--config "profile.release.package.$crate.opt-level=0")
+        done
+    fi
     rm -rf "$source_directory"
     mkdir -p "$source_directory"
     git archive "$1" | tar -xm -C "$source_directory"
-    cargo build --quiet --locked --release -p zinvault \
+    cargo build --quiet --locked --release -p zinvault "${options[@]}" \
         --manifest-path "$source_directory/Cargo.toml" --target-dir "$releases_directory/target"
     cp "$releases_directory/target/release/zinvault" "$releases_directory/zinvault-$1"
 }
@@ -39,7 +45,7 @@ pids=()
 for commit in "$@"; do
     read -ra options <<<"${test_options[$commit]}"
     ZINVAULT_OLD_BINARY=$releases_directory/zinvault-$commit \
-        cargo test --locked --workspace --test cluster -- --ignored upgrade:: "${options[@]}" 2>&1 |
+        cargo test --locked --workspace --test cluster -- --ignored "${options[@]}" 2>&1 |
         sed "s/^/$commit: /" &
     pids+=($!)
 done

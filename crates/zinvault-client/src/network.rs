@@ -92,11 +92,6 @@ impl Network {
         self.current_parameters.read().compute_entry_price(size, is_attached)
     }
 
-    /// Returns whether the network had catalog logs when the client last read its prices.
-    pub fn has_catalog_log(&self) -> bool {
-        self.current_parameters.read().rules().has_catalog_log
-    }
-
     pub fn get_genesis_balance(&self, account_id: &AccountId) -> Credits {
         self.genesis_balances.get(account_id).copied().unwrap_or(0)
     }

@@ -14,6 +14,7 @@ use zinvault_ledger::ids::{Height, OperatorId};
 use zinvault_ledger::light::{FinalityProof, TrustedVoters};
 use zinvault_ledger::operator::{Membership, Operator};
 use zinvault_ledger::state::State;
+use zinvault_ledger::version::is_live;
 use zinvault_ledger::voters::sum_weights;
 use zinvault_seal::Hash;
 
@@ -53,6 +54,17 @@ impl EngineConfig {
         }
     }
 
+    /// Returns what a node trusts whose last final block has `state`.
+    pub(crate) fn trust_voters_of(&self, state: &State) -> TrustedVoters {
+        TrustedVoters {
+            network_id: *state.network_id(),
+            block: BlockRef { height: state.height(), hash: state.tip_hash() },
+            voters: state.voters().as_ref().into(),
+            next_voter_set_hash: state.next_voters().map_or(Hash::ZERO, |voters| voters.compute_hash()),
+            restart_set_hashes: self.genesis.restart_set_hashes.clone(),
+        }
+    }
+
     /// Scales `snapshot_interval` with the size of `state`, which bounds the rate at which snapshots write to the disk.
     pub(crate) fn compute_snapshot_interval(&self, state: &State) -> u64 {
         const VOLUMES_PER_INTERVAL: u32 = 100_000;
@@ -64,7 +76,12 @@ impl EngineConfig {
 
     /// Returns whether a third of the voters after the final `state` has left by the checkpoint. Those keys can certify
     /// another chain at no cost, so the node accepts nothing but a snapshot that the checkpoint verifies.
+    ///
+    /// The voters of an old protocol version are superseded too, since this release does not run their chain.
     pub(crate) fn are_voters_superseded(&self, state: &State) -> bool {
+        if !is_live(state.protocol_version()) {
+            return true;
+        }
         // Within this distance, peers may have no snapshot above the node's last final block.
         let min_distance = self.snapshot_interval.saturating_add(state.parameters().confirmation_depth);
         let checkpoint = self.checkpoint.as_ref();
@@ -99,11 +116,19 @@ pub struct Restart {
     /// This node has finalized a conflicting chain, so its signing mark is reset at the base even if it is higher.
     #[serde(default)]
     pub has_conflicting_mark: bool,
+    /// The state of `base` is of an old protocol version, and is migrated. Only `zinvault upgrade-data` sets this.
+    #[serde(skip)]
+    pub is_upgrade: bool,
 }
 
 impl Restart {
     pub fn new(base: BlockRef, lost_operators: Vec<OperatorId>) -> Self {
-        Self { base, is_base_uncertified: false, lost_operators, has_conflicting_mark: false }
+        Self { base, is_base_uncertified: false, lost_operators, has_conflicting_mark: false, is_upgrade: false }
+    }
+
+    /// Returns the restart that completes the offline migration of an old protocol version.
+    pub fn for_upgrade(base: BlockRef, is_base_uncertified: bool) -> Self {
+        Self { is_base_uncertified, is_upgrade: true, ..Self::new(base, Vec::new()) }
     }
 
     fn is_beyond_base(&self, block: &BlockRef) -> bool {

@@ -21,7 +21,9 @@ pub use self::action::{Action, PeerId};
 pub use self::backend::{Backend, RealBackend};
 pub use self::chain_block::{ChainBlock, StoredBlock};
 pub use self::config::{EngineConfig, LocalTicket, Restart};
-pub use self::engine::{Engine, PoolUsage, RestoreError, UpgradeStatus};
+pub use self::engine::{
+    Engine, PlanError, PoolUsage, RestoreError, StoppedChain, UpgradePlan, UpgradeStatus, UpgradeWrites, VerifiedPlan,
+};
 pub use self::finality::Delivery;
 pub use self::mesh::{Flood, MeshMessage};
 pub use self::message::{

@@ -153,6 +153,16 @@ pub struct SnapshotAnchor {
     pub proof: Arc<FinalityProof>,
 }
 
+impl SnapshotAnchor {
+    /// Checks that `signed_header` is the header of `proof`, with its producer's signature.
+    pub(crate) fn verify_header(&self, network_id: &zinvault_ledger::ids::NetworkId) -> Result<(), BlockError> {
+        let check = self.signed_header.to_signature_check(network_id);
+        let is_valid =
+            self.signed_header.header == self.proof.header && check.key.verify(&check.digest, &check.signature);
+        is_valid.then_some(()).ok_or(BlockError::BadSignature)
+    }
+}
+
 /// Describes a stored snapshot.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SnapshotInfo {

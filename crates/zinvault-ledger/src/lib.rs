@@ -11,6 +11,7 @@ pub mod certificate;
 pub mod chunk_proof;
 pub mod codec;
 pub mod crypto;
+pub mod data_upgrade;
 pub mod deal;
 pub mod declaration;
 pub mod error;

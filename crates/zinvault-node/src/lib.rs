@@ -9,6 +9,7 @@ mod chain_handle;
 pub mod config;
 mod context;
 mod data_directory;
+pub mod data_upgrade;
 mod disk_health;
 pub mod emulated_slowness;
 mod holder_driver;

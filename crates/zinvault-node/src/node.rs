@@ -33,10 +33,11 @@ pub struct Node {
 
 impl Node {
     /// Opens the stores and the sockets and starts every service. It blocks, and needs a Tokio runtime's context.
-    pub fn start(config: NodeConfig) -> Result<Self> {
+    pub fn start(mut config: NodeConfig) -> Result<Self> {
         let genesis = Arc::new(zinvault_config::read_genesis(&config.genesis)?);
         let network_id = genesis.compute_network_id();
         let keyring = read_key_file(&config.key_file)?;
+        crate::data_upgrade::check_stored_version(&mut config, &genesis)?;
         let locks = [lock_data_directory(&config.data_dir, &config.key_file)?, lock_key_file(&config.key_file)?];
         let listener = bind_listener(config.http_listen)
             .with_context(|| format!("cannot listen for HTTP on {}", config.http_listen))?;

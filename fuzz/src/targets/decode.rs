@@ -3,7 +3,7 @@
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zinvault_client::wire::{self, Request};
-use zinvault_consensus::{JournalRecord, SigningMark};
+use zinvault_consensus::{JournalRecord, SigningMark, UpgradePlan};
 use zinvault_ledger::codec;
 use zinvault_ledger::crypto::Signature;
 use zinvault_ledger::deal::{Deal, SignedDeal};
@@ -60,6 +60,7 @@ pub fn list_cases() -> Vec<Case> {
             JournalRecord::Block(block.to_stored(*witness)),
             JournalRecord::Signer { mark: SigningMark::default(), rounds: Some(Default::default()) },
         ]),
+        build_borsh_case([UpgradePlan { later_blocks: vec![block.to_stored(*witness)], ..UpgradePlan::default() }]),
         build_borsh_case::<Vec<IndexEntry>>([]),
         build_borsh_case([zinvault_holder::ingest::HolderCondition::default()]),
         Case::new([early_upload], check_early_upload),

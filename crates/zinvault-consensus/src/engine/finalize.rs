@@ -6,6 +6,7 @@ use std::sync::Arc;
 use zinvault_ledger::certificate::Certificate;
 use zinvault_ledger::header::WitnessProof;
 use zinvault_ledger::light::FinalityProof;
+use zinvault_ledger::version::is_live;
 
 use super::Engine;
 use super::tree::{BlockTree, TreeNode};
@@ -131,6 +132,8 @@ impl<B: Backend> Engine<B> {
         let distance = (position.0 - self.snapshot_position.0).min(position.1.saturating_sub(self.snapshot_position.1));
         if distance >= self.chain.config.compute_snapshot_interval(target.state())
             || self.replay_bytes >= MAX_REPLAY_BYTES
+// After an offline migration, a new node can start only from a snapshot of the new version.
+|| !is_live(self.finalized.state.protocol_version())
         {
             (self.snapshot_position, self.replay_bytes) = (position, 0);
             let anchor =

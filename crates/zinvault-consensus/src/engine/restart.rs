@@ -22,9 +22,16 @@ use crate::view::ChainPoint;
 
 /// If a configured restart has the tip of `state` as its base, returns the state on which the children build.
 pub(super) fn derive_restarted_state(config: &EngineConfig, state: &State) -> Result<Option<State>, RestoreError> {
-    let restart = config.restarts.iter().rfind(|restart| restart.base.hash == state.tip_hash());
-    let restarted_state = restart.map(|restart| state.remove_lost_operators(&restart.lost_operators));
-    restarted_state.transpose().map_err(|cause| RestoreError::Restart { height: state.height(), cause })
+    let mut restarts = config.restarts.iter().filter(|restart| restart.base.hash == state.tip_hash());
+    let Some(restart) = restarts.clone().next_back() else { return Ok(None) };
+    let reduced_state = state
+        .remove_lost_operators(&restart.lost_operators)
+        .map_err(|cause| RestoreError::Restart { height: state.height(), cause })?;
+    Ok(Some(if restarts.any(|restart| restart.is_upgrade) {
+        reduced_state.migrate_to_live_version()
+    } else {
+        reduced_state
+    }))
 }
 
 /// Fails if a restart would drop the uncertified base of an earlier one, which the lost operators may have finalized.

@@ -55,6 +55,12 @@ impl VoteMark {
         Self { is_incomplete: true, ..Self::default() }
     }
 
+    #[cfg(test)]
+    pub(crate) fn from_precommit(set_id: u64, round: u64, target: BlockRef) -> Self {
+        let vote = MarkedVote { round_id: (set_id, round), kind: VoteKind::Precommit, target };
+        Self { lowest_open_round: vote.round_id, votes: vec![vote], ..Self::default() }
+    }
+
     pub(crate) fn is_incomplete(&self) -> bool {
         self.is_incomplete
     }

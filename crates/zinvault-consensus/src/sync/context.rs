@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 
-use zinvault_ledger::certificate::BlockRef;
 use zinvault_ledger::ids::Height;
 use zinvault_ledger::state::State;
 
@@ -36,11 +35,6 @@ pub(crate) struct SyncContext<'a> {
 }
 
 impl SyncContext<'_> {
-    /// Returns the last final block, or the uncertified base of a restart, which `status` does not claim.
-    pub fn finalized(&self) -> BlockRef {
-        BlockRef { height: self.state.height(), hash: self.state.tip_hash() }
-    }
-
     pub fn finalized_height(&self) -> Height {
         self.state.height()
     }

@@ -15,6 +15,7 @@ mod voter_sample;
 use zinvault_ledger::certificate::{BlockRef, Certificate};
 use zinvault_ledger::ids::Height;
 use zinvault_ledger::light::TrustedVoters;
+use zinvault_ledger::version::is_live;
 
 pub(crate) use self::context::SyncContext;
 use self::download::Download;
@@ -179,7 +180,9 @@ impl Synchronizer {
         }
         // Online nodes differ by a block too, and a node that waited for the last one might never arrive.
         let is_peer_ahead = claimed_height.is_some_and(|height| height > context.finalized_height() + 1);
-        let has_proven_blocks = context.finalized_height() >= self.proven_height();
+        // The root of an old protocol version is never the end of a running chain.
+        let has_proven_blocks =
+            context.finalized_height() >= self.proven_height() && is_live(context.state.protocol_version());
         self.is_level_with_quorum = has_proven_blocks && !is_peer_ahead && context.peers.has_heard_quorum();
         if !has_proven_blocks || context.finalized_height() < context.marked_height {
             return false;

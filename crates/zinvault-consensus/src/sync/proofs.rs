@@ -2,7 +2,6 @@
 
 use zinvault_ledger::certificate::BlockRef;
 use zinvault_ledger::light::{ChainProofError, FinalityProof, TrustedVoters};
-use zinvault_seal::Hash;
 
 use super::{Downloaded, SyncContext, Synchronizer};
 use crate::action::PeerId;
@@ -124,23 +123,12 @@ impl Synchronizer {
         let verify = |trusted: TrustedVoters| context.backend.verify_finality(&trusted, proof);
         verify(self.build_trusted_voters(context)).or_else(|error| match &context.config.checkpoint {
             Some(checkpoint) if checkpoint.block.height > context.finalized_height() => Err(error),
-            _ => verify(self.build_local_trusted_voters(context)),
+            _ => verify(context.config.trust_voters_of(context.state)),
         })
     }
 
     fn build_trusted_voters(&self, context: &SyncContext) -> TrustedVoters {
         let proven = self.proven.clone().filter(|proven| proven.block.height > context.finalized_height());
-        proven.unwrap_or_else(|| self.build_local_trusted_voters(context))
-    }
-
-    fn build_local_trusted_voters(&self, context: &SyncContext) -> TrustedVoters {
-        let state = context.state;
-        TrustedVoters {
-            network_id: *context.state.network_id(),
-            block: context.finalized(),
-            voters: state.voters().as_ref().into(),
-            next_voter_set_hash: state.next_voters().map_or(Hash::ZERO, |voters| voters.compute_hash()),
-            restart_set_hashes: context.config.genesis.restart_set_hashes.clone(),
-        }
+        proven.unwrap_or_else(|| context.config.trust_voters_of(context.state))
     }
 }

@@ -3,17 +3,18 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, Cursor, Read};
 
-use zinvault_ledger::error::BlockError;
 use zinvault_ledger::ids::Height;
 use zinvault_ledger::light::ChainProofError;
 use zinvault_ledger::state::{SnapshotError, State, verify_snapshot_length};
+
+use zinvault_ledger::version::is_live;
 
 use super::download::{Progress, Stage};
 use super::proofs::is_dropped_by_restart;
 use super::settling::compute_wait_ms;
 use super::{SyncContext, Synchronizer};
 use crate::action::PeerId;
-use crate::message::{Message, MessageError, Request, SnapshotAnchor, SnapshotInfo, TARGET_MESSAGE_LENGTH};
+use crate::message::{Message, MessageError, Request, SnapshotInfo, TARGET_MESSAGE_LENGTH};
 use crate::storage::Snapshot;
 
 /// A snapshot is held in memory before it can be verified. One peer's claim suffices for this length.
@@ -80,20 +81,16 @@ impl Synchronizer {
         peer: PeerId,
         info: &SnapshotInfo,
     ) -> Result<Progress, MessageError> {
-        let SnapshotAnchor { signed_header, proof, .. } = &info.anchor;
+        let proof = &info.anchor.proof;
         let target = proof.certificate.target;
-        if target.height <= context.finalized_height() {
+        if target.height <= context.finalized_height() || !is_live(proof.header.protocol_version) {
             return Ok(Progress::Failed);
         }
         match self.verify_anchor_proof(context, proof) {
             Err(ChainProofError::UntrustedVoters { .. }) => return Ok(Progress::Failed),
             result => result?,
         }
-        let network_id = context.state.network_id();
-        let check = signed_header.to_signature_check(network_id);
-        if signed_header.header != proof.header || !check.key.verify(&check.digest, &check.signature) {
-            return Err(BlockError::BadSignature.into());
-        }
+        info.anchor.verify_header(context.state.network_id())?;
         let age_ms = proof.header.timestamp_ms.saturating_sub(context.config.genesis.timestamp_ms);
         if !(1..=compute_max_length(age_ms, self.declined_snapshot_count)).contains(&info.length) {
             self.declined_snapshot_count += 1;

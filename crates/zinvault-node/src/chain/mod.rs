@@ -43,7 +43,7 @@ pub(crate) use old_chain::{OldChainCache, list_restart_child_heights, load_heade
 /// Local batches and tickets that wait for the engine.
 const LOCAL_INPUT_QUEUE_LENGTH: usize = 4096;
 /// The file in `data_dir` that holds two conflicting certificates. The node does not start while it exists.
-const CONFLICT_FILE_NAME: &str = "conflict-evidence";
+pub(crate) const CONFLICT_FILE_NAME: &str = "conflict-evidence";
 
 /// An engine that has its stored chain and does not run yet.
 pub(crate) struct RestoredChain {
@@ -61,29 +61,9 @@ pub(crate) fn restore_chain(
     store: &ChainStore,
     stored_chain: StoredChain,
 ) -> Result<(ChainHandle, RestoredChain)> {
-    let conflict_path = config.data_dir.join(CONFLICT_FILE_NAME);
-    ensure!(
-        !conflict_path.exists(),
-        "the node halted on two conflicting certificates; move {} away once the operators agree on one chain, and \
-         keep {} unless this node has finalized the other chain",
-        conflict_path.display(),
-        config.chain_directory().display()
-    );
-    let previous_key_path = config.chain.previous_key_file.as_deref();
-    let (mark_file, mark) = open_signing_mark(&config.key_file, previous_key_path)?;
-    let mut keyrings = Vec::new();
-    if config.role == Role::Operator {
-        keyrings.push(keyring.clone());
-        keyrings.extend(previous_key_path.map(read_key_file).transpose()?);
-    }
-    let mut engine_config = EngineConfig::new(genesis.clone(), State::from_genesis(genesis)?, keyrings);
-    if let Some(path) = &config.chain.checkpoint {
-        let checkpoint = zinvault_config::read_checkpoint(path, genesis.compute_network_id())?;
-        engine_config.checkpoint = Some(checkpoint.with_restart_sets(&genesis.restart_set_hashes));
-    }
-    engine_config.restarts.clone_from(&config.chain.restarts);
-    engine_config.upgrade_notice_ms = config.chain.upgrade_notice_ms;
-    engine_config.is_archive = config.storage.archive;
+    check_no_conflict(config)?;
+    let (mark_file, mark) = open_signing_mark(&config.key_file, config.chain.previous_key_file.as_deref())?;
+    let engine_config = build_engine_config(config, genesis, keyring)?;
     let clock = EngineClock::start();
     let engine = Engine::new(clock.read_ms(), engine_config, RealBackend, stored_chain, mark).map_err(|error| {
         let directory = config.chain_directory();
@@ -98,6 +78,40 @@ pub(crate) fn restore_chain(
     let (inputs, local_inputs) = mpsc::channel(LOCAL_INPUT_QUEUE_LENGTH);
     let handle = ChainHandle { views: watch::Sender::new(engine.build_view()), inputs };
     Ok((handle, RestoredChain { engine, clock, mark_file, local_inputs }))
+}
+
+pub(crate) fn check_no_conflict(config: &NodeConfig) -> Result<()> {
+    let conflict_path = config.data_dir.join(CONFLICT_FILE_NAME);
+    ensure!(
+        !conflict_path.exists()
+            || std::fs::read(&conflict_path).is_ok_and(|content| content == crate::data_upgrade::OLD_RELEASE_BLOCKER),
+        "the node halted on two conflicting certificates; move {} away once the operators agree on one chain, and \
+         keep {} unless this node has finalized the other chain",
+        conflict_path.display(),
+        config.chain_directory().display()
+    );
+    Ok(())
+}
+
+pub(crate) fn build_engine_config(
+    config: &NodeConfig,
+    genesis: &Arc<Genesis>,
+    keyring: &Keyring,
+) -> Result<EngineConfig> {
+    let mut keyrings = Vec::new();
+    if config.role == Role::Operator {
+        keyrings.push(keyring.clone());
+        keyrings.extend(config.chain.previous_key_file.as_deref().map(read_key_file).transpose()?);
+    }
+    let mut engine_config = EngineConfig::new(genesis.clone(), State::from_genesis(genesis)?, keyrings);
+    if let Some(path) = &config.chain.checkpoint {
+        let checkpoint = zinvault_config::read_checkpoint(path, genesis.compute_network_id())?;
+        engine_config.checkpoint = Some(checkpoint.with_restart_sets(&genesis.restart_set_hashes));
+    }
+    engine_config.restarts.clone_from(&config.chain.restarts);
+    engine_config.upgrade_notice_ms = config.chain.upgrade_notice_ms;
+    engine_config.is_archive = config.storage.archive;
+    Ok(engine_config)
 }
 
 fn describe_wrong_restart(config: &NodeConfig) -> String {

@@ -24,6 +24,7 @@ mod reserve;
 mod segment_map;
 mod snapshot;
 mod snapshot_deltas;
+mod stopped;
 #[cfg(test)]
 mod tests;
 mod value_file;
@@ -49,6 +50,7 @@ use zinvault_seal::Hash;
 pub use headers::PAGE_LEVEL;
 pub use missing_keys::MissingKeys;
 pub use old_segments::{Segment, SegmentKind};
+pub use stopped::{find_certified_header, read_stopped_chain};
 pub use value_file::ValueFile;
 pub use zinvault_consensus::ChainReader;
 
@@ -60,6 +62,10 @@ use segment_map::SegmentMap;
 use snapshot::SnapshotFile;
 use snapshot_deltas::Checkpoint;
 
+const SNAPSHOT_FILE: &str = "snapshot";
+const DELTA_FILE: &str = "snapshot-deltas";
+const JOURNAL_FILE: &str = "journal";
+const BLOCK_DIRECTORY: &str = "blocks";
 /// The latest snapshot and the one before it are always served.
 const MIN_SERVED_SNAPSHOT_COUNT: usize = 2;
 /// Older ones are served while peers keep reading them.
@@ -117,14 +123,14 @@ impl ChainStore {
         let store = Self {
             missing_headers: MissingKeys::default(),
             missing_proofs: MissingKeys::default(),
-            snapshot_path: directory.join("snapshot"),
-            delta_path: directory.join("snapshot-deltas"),
+            snapshot_path: directory.join(SNAPSHOT_FILE),
+            delta_path: directory.join(DELTA_FILE),
             genesis_parameters: genesis.parameters.clone(),
             retained_block_count,
             reserve: Reserve::open(directory)?,
             headers: HeaderFiles::open(directory, genesis.compute_network_id())?,
-            journal: Mutex::new(Journal::open(&directory.join("journal"))?),
-            blocks: SegmentMap::open(directory.join("blocks"))?,
+            journal: Mutex::new(Journal::open(&directory.join(JOURNAL_FILE))?),
+            blocks: SegmentMap::open(directory.join(BLOCK_DIRECTORY))?,
             proofs: SegmentMap::open(directory.join("proofs"))?,
             kept_segments: positioned_file::PositionedFile::open_or_create(&directory.join("kept-segments"))?,
             latest_proof: RwLock::default(),
@@ -154,8 +160,7 @@ impl ChainStore {
         let Some(file) = SnapshotFile::open(&self.snapshot_path)? else {
             return Ok(None);
         };
-        let checkpoint = Checkpoint::load(&file, &self.delta_path, genesis);
-        let Ok(checkpoint) = checkpoint.inspect_err(|error| tracing::warn!(%error, "ignoring the snapshot")) else {
+        let Some(checkpoint) = Checkpoint::load_intact(&file, &self.delta_path, genesis) else {
             return Ok(None);
         };
         self.snapshots.write().push_front(Arc::new(file));
@@ -163,16 +168,14 @@ impl ChainStore {
     }
 
     fn load_final_blocks(&self, snapshot_height: Height) -> StoreResult<Vec<FinalBlock>> {
-        let mut blocks = Vec::new();
-        for height in snapshot_height + 1.. {
-            let Some(block) = self.read_final_block(height)? else { break };
+        let mut blocks: Vec<_> =
+            stopped::list_blocks_above(&self.blocks, snapshot_height).collect::<StoreResult<_>>()?;
+        for FinalBlock { stored, .. } in &blocks {
             // After a crash of the process, a readable block may be in the page cache only.
-            self.blocks.mark_unsynced(height);
-            self.headers.write_header(&block.stored.block.signed_header)?;
-            blocks.push(block);
+            self.blocks.mark_unsynced(stored.block.header().height);
+            self.headers.write_header(&stored.block.signed_header)?;
         }
-        // A crash may have separated the last blocks from the certificate that finalized them.
-        blocks.truncate(blocks.iter().rposition(|block| block.certificate.is_some()).map_or(0, |index| index + 1));
+        stopped::drop_uncertified_blocks(&mut blocks);
         Ok(blocks)
     }
 

@@ -42,6 +42,11 @@ impl Checkpoint {
         Self { snapshot, delta_count: 0, delta_length: 0, refresh_delta_count: 0 }
     }
 
+    /// Like [`Self::load`], but logs the error of a damaged snapshot and returns `None`.
+    pub fn load_intact(file: &SnapshotFile, path: &Path, genesis: &Genesis) -> Option<Self> {
+        Self::load(file, path, genesis).inspect_err(|error| tracing::warn!(%error, "ignoring the snapshot")).ok()
+    }
+
     /// Loads `file` with the deltas at `path` up to the first that is damaged or belongs to another snapshot.
     pub fn load(file: &SnapshotFile, path: &Path, genesis: &Genesis) -> StoreResult<Self> {
         let (delta_file, mut anchor) = (PositionedFile::open(path).ok().flatten(), file.info.anchor.clone());

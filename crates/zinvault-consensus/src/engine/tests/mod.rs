@@ -4,6 +4,7 @@ mod bad_blocks;
 mod catch_up;
 mod clock_steps;
 mod conflicting_chains;
+mod data_upgrade;
 mod decoding;
 mod faults;
 mod floods;

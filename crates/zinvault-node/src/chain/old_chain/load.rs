@@ -13,6 +13,7 @@ use zinvault_ledger::crypto::verify_signatures;
 use zinvault_ledger::header::{Header, SignedHeader};
 use zinvault_ledger::ids::Height;
 use zinvault_ledger::light::{FinalityProof, TrustedVoters};
+use zinvault_ledger::version::is_live;
 use zinvault_seal::Hash;
 use zinvault_seal::merkle::{self, NodeId};
 use zinvault_store::chain::{ChainReader, ChainStore, PAGE_LEVEL};
@@ -196,10 +197,12 @@ pub(in crate::chain) async fn fill_proofs(
         }
         let store_proofs = move |context: &Arc<NodeContext>, proofs: &[FinalityProof]| {
             let proofs = Vec::from_iter((first..=last).rev().zip(proofs));
+            let confirmation_depth = context.parameters().confirmation_depth;
             let find_end_height = |header: &Header| match header.is_handover(context.parameters()) {
                 true => header.height,
+                // The base of an offline migration lies at most this far above the last certificate. New nodes do not know it.
+                false if !is_live(header.protocol_version) => header.height.saturating_add(confirmation_depth),
                 false => {
-                    let confirmation_depth = context.parameters().confirmation_depth;
                     find_last_uncertified_height(&context.config.chain.restarts, header.height, confirmation_depth)
                 }
             };

@@ -9,6 +9,7 @@ mod parameters;
 mod signatures;
 mod treasury;
 mod unlisted_withdrawal;
+mod upgrade_data;
 mod withdraw;
 
 use std::path::Path;
@@ -45,6 +46,9 @@ pub enum Command {
     /// List deposits and withdrawals, and withhold a file under every account.
     #[command(subcommand)]
     Treasury(treasury::Command),
+    /// Migrate a stopped node of protocol version 1, 2 or 3, from a block on which the operators agree.
+    #[command(subcommand)]
+    UpgradeData(upgrade_data::Command),
 }
 
 impl Command {
@@ -57,6 +61,7 @@ impl Command {
             Self::Parameters(command) => parameters::run(command, output),
             Self::Deposit(command) => deposit::run(command, output),
             Self::Treasury(command) => treasury::run(command, output),
+            Self::UpgradeData(command) => upgrade_data::run(command, output),
             Self::Withdraw(arguments) => withdraw::run(arguments, output),
         }
     }
