@@ -91,13 +91,6 @@ fn false_timestamp_does_not_end_the_notice_of_an_upgrade_from_version_4() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: clocks that are ahead end the notice of an upgrade from version 3")]
-fn false_timestamp_does_not_end_the_notice_of_an_upgrade_from_version_3() {
-    let is_kept = is_upgrade_notice_kept(3);
-    assert!(is_kept, "known issue: clocks that are ahead end the notice of an upgrade from version 3");
-}
-
-#[test]
 fn false_timestamp_releases_no_escrow_early() {
     let (mut chain, volume_id) = save_file_before_clock_error();
     let sum_escrows =

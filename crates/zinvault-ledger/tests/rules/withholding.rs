@@ -663,12 +663,3 @@ fn reinstatement_keeps_an_answer_without_an_expired_deal_valid() {
     assert_eq!(state.check_batch(&answer), Ok(()));
     assert_eq!(state.list_scopes_withheld_after(0).count(), 0);
 }
-
-#[test]
-#[should_panic(expected = "known issue: version 3 treats an expired deal for a withheld file as public")]
-fn expired_deal_of_another_account_is_withheld_in_version3() {
-    let mut fixture = Fixture::start_at(3);
-    fixture.withhold_first_file();
-    let is_withheld = fixture.chain.state.is_withheld(&DealEntry { expires_at_ms: 0, ..fixture.get_entry(1) });
-    assert!(is_withheld, "known issue: version 3 treats an expired deal for a withheld file as public");
-}

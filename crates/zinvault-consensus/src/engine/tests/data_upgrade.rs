@@ -87,7 +87,8 @@ impl OldNetwork {
     }
 
     fn store_main_chain(&mut self, index: usize, final_height: usize, precommit_height: usize) {
-        self.store_chain(index, final_height, &self.blocks[final_height..precommit_height].to_vec());
+        let later_blocks = self.blocks[final_height..precommit_height].to_vec();
+        self.store_chain(index, final_height, &later_blocks);
     }
 
     fn open_node(&self, index: usize) -> StoppedChain {
