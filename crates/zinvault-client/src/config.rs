@@ -12,7 +12,7 @@ pub use zinvault_config::{ConfigError, read_toml_file, resolve_paths, write_toml
 
 /// Reports the entries of `nodes` that can never answer. They are no error, because the other nodes may suffice.
 fn warn_about_node_urls(urls: &[String]) {
-    let is_usable = |url: &str| url.trim() == url && reqwest::Url::parse(url).is_ok_and(|url| url.scheme() == "http");
+    let is_usable = |url: &str| url.trim() == url && url::Url::parse(url).is_ok_and(|url| url.scheme() == "http");
     for index in (0..urls.len()).filter(|&index| !is_usable(&urls[index])) {
         tracing::warn!("nodes[{index}] is unusable; expected http://HOST:PORT");
     }

@@ -52,8 +52,6 @@ pub enum SetupError {
     Genesis { path: std::path::PathBuf, cause: String },
     #[error("cannot use checkpoint file {path}: {cause}")]
     Checkpoint { path: std::path::PathBuf, cause: String },
-    #[error("cannot create the HTTP client: {0}")]
-    Http(reqwest::Error),
 }
 
 impl From<TrustFileError> for SetupError {

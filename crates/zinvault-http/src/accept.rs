@@ -152,8 +152,18 @@ impl HttpServer {
 
 fn configure_socket(socket: &TcpStream) -> io::Result<()> {
     socket.set_nodelay(true)?;
-    SockRef::from(socket).set_tcp_user_timeout(Some(CONNECTION_TIMEOUT))?;
-    SockRef::from(socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES)
+    tune_sender(socket);
+    SockRef::from(socket).set_tcp_user_timeout(Some(CONNECTION_TIMEOUT))
+}
+
+/// Keeps a backlog out of the kernel's buffer. Selects BBR where the kernel allows it, since CUBIC takes a random loss
+/// for congestion.
+pub fn tune_sender(socket: &TcpStream) {
+    let socket = SockRef::from(socket);
+    if let Err(error) = socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES).and_then(|()| socket.set_tcp_congestion(b"bbr"))
+    {
+        tracing::trace!(%error, "cannot set TCP_NOTSENT_LOWAT and TCP_CONGESTION");
+    }
 }
 
 async fn send_refusal<S: AsyncRead + AsyncWrite + Unpin>(

@@ -19,7 +19,7 @@ use borsh::BorshSerialize;
 use zinvault_ledger::codec;
 use zinvault_wire::{ErrorCode, MAX_REQUEST_LENGTH, Request, WireError};
 
-pub use accept::{HttpServer, bind_listener};
+pub use accept::{HttpServer, bind_listener, tune_sender};
 pub use blocking::run_blocking;
 pub use body::{convert_body_error, discard_body, read_body};
 pub use integrity::check_body_fields;

@@ -10,6 +10,10 @@
 //!
 //! A client that cannot sign yet, because it still looks for an earlier deal, sends a small file to
 //! [`EARLY_UPLOAD_PATH`]. That body ends with the encoded [`SignedDeal`]. Earlier releases answer `NotFound`.
+//!
+//! One TCP connection does not fill a long link. A client therefore sends a streamed file to [`PARALLEL_UPLOAD_PATH`],
+//! with a [`Resumption`] and only the catalog entry as the body, and meanwhile its segments in up to
+//! [`MAX_SEGMENT_CONNECTIONS`] requests to [`UPLOAD_SEGMENTS_PATH`]. Earlier releases answer `NotFound`.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use http::HeaderMap;
@@ -23,6 +27,14 @@ use crate::{ErrorCode, WireError};
 
 /// The route of uploads.
 pub const UPLOAD_PATH: &str = "/rpc/v1/upload";
+/// The route of uploads whose segments arrive in other requests.
+pub const PARALLEL_UPLOAD_PATH: &str = "/rpc/v1/parallel-upload";
+/// The route of those requests. A body has any number of segments, each after its index as a little-endian `u64`.
+pub const UPLOAD_SEGMENTS_PATH: &str = "/rpc/v1/upload-segments";
+/// The request header of [`UPLOAD_SEGMENTS_PATH`] that holds an encoded [`UploadOffsetRequest`] in hexadecimal.
+pub const UPLOAD_HEADER: &str = "zinvault-upload";
+/// The most requests that a client uses for the segments of one file.
+pub const MAX_SEGMENT_CONNECTIONS: usize = 8;
 /// The route of uploads whose deal follows their bytes.
 pub const EARLY_UPLOAD_PATH: &str = "/rpc/v1/early-upload";
 /// The request header of [`EARLY_UPLOAD_PATH`] with the number of bytes before the deal.
@@ -148,6 +160,16 @@ pub fn encode_resumption_header(resumption: &Resumption) -> String {
 /// Decodes [`RESUMPTION_HEADER`], if it is present.
 pub fn decode_resumption_header(headers: &HeaderMap) -> Result<Option<Resumption>, WireError> {
     headers.contains_key(RESUMPTION_HEADER).then(|| decode_header(headers, RESUMPTION_HEADER)).transpose()
+}
+
+/// Encodes the value of [`UPLOAD_HEADER`].
+pub fn encode_upload_header(upload: &UploadOffsetRequest) -> String {
+    hex::encode(codec::encode(upload))
+}
+
+/// Decodes [`UPLOAD_HEADER`].
+pub fn decode_upload_header(headers: &HeaderMap) -> Result<UploadOffsetRequest, WireError> {
+    decode_header(headers, UPLOAD_HEADER)
 }
 
 fn decode_header<T: BorshDeserialize>(headers: &HeaderMap, name: &str) -> Result<T, WireError> {

@@ -69,7 +69,7 @@ impl LightClient {
     /// Starts from what `data_directory` holds, or else from genesis. Does no network I/O.
     pub fn new(network: Network, node_urls: &[String], data_directory: Option<PathBuf>) -> Result<Self, SetupError> {
         let light_client = Self {
-            directory: Directory::new(&network, node_urls).map_err(SetupError::Http)?,
+            directory: Directory::new(&network, node_urls),
             query_delay: HedgeDelay::new(Duration::from_millis(150), Duration::from_secs(5)),
             finality_delay: HedgeDelay::new(network.time_unit() / 20, network.time_unit() / 4),
             status: watch::Sender::default(),

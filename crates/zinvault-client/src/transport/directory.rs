@@ -37,15 +37,15 @@ pub(crate) struct Directory {
 
 impl Directory {
     /// Creates a directory that has no operators yet.
-    pub fn new(network: &Network, configured_urls: &[String]) -> Result<Self, reqwest::Error> {
+    pub fn new(network: &Network, configured_urls: &[String]) -> Self {
         let policy = AddressPolicy::new(
             network.list_founder_urls().values().map(|url| to_host_and_port(url).unwrap_or_default()).collect(),
             configured_urls.iter().filter_map(|url| to_host_and_port(url)).collect(),
         );
-        let pools = ConnectionPools::new(network.id(), policy)?;
+        let pools = ConnectionPools::new(network.id(), policy);
         let configured_nodes = configured_urls.iter().map(|url| Node::new(None, url, &pools)).collect();
         let ids_by_key = RwLock::new(network.get_founder_ids_by_key().clone());
-        Ok(Self { pools, configured_nodes, ids_by_key, operators: RwLock::default(), preferred_ids: Mutex::default() })
+        Self { pools, configured_nodes, ids_by_key, operators: RwLock::default(), preferred_ids: Mutex::default() }
     }
 
     /// Returns the operators' URLs.
@@ -159,7 +159,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn nodes_are_ranked_by_health_and_then_by_round_trip() {
-        let pools = ConnectionPools::new(Default::default(), Default::default()).unwrap();
+        let pools = ConnectionPools::new(Default::default(), Default::default());
         let round_trips = [("unmeasured", None), ("far", Some(300)), ("failed", Some(1)), ("near", Some(20))];
         let nodes = round_trips.map(|(url, round_trip_ms)| {
             let node = Node::new(None, url, &pools);

@@ -182,7 +182,7 @@ mod tests {
     const DELAY: Duration = Duration::from_millis(100);
 
     fn make_nodes(behaviors: &[&str]) -> Vec<Arc<Node>> {
-        let pools = crate::transport::ConnectionPools::new(Default::default(), Default::default()).unwrap();
+        let pools = crate::transport::ConnectionPools::new(Default::default(), Default::default());
         behaviors.iter().map(|behavior| Node::new(None, behavior, &pools)).collect()
     }
 

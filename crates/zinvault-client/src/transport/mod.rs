@@ -2,6 +2,7 @@
 
 mod batcher;
 pub(crate) mod clock;
+mod connector;
 mod directory;
 mod downlink;
 mod hedge;
@@ -18,4 +19,5 @@ pub(crate) use downlink::{Downlink, Reservation};
 pub(crate) use hedge::{Hedge, HedgeDelay};
 pub(crate) use node::{CallError, Node};
 use pools::ConnectionPools;
+pub(crate) use pools::stream_body;
 pub(crate) use transfer_hedge::{TransferHedge, TransferTimers};

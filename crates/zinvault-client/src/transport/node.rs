@@ -5,8 +5,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use borsh::BorshDeserialize;
+use http_body_util::BodyExt;
+use hyper::body::Incoming;
+use hyper::http::request::Builder;
+use hyper::{Method, header};
+use hyper_util::client::proxy::matcher::Intercept;
 use parking_lot::Mutex;
-use reqwest::{Method, RequestBuilder};
 use tokio::time::{Instant, timeout};
 use zinvault_ledger::codec;
 use zinvault_ledger::deal::SignedDeal;
@@ -16,7 +20,7 @@ use zinvault_upload::NodeHealth;
 
 use super::holder_rank::TransferHistory;
 use super::latency::RoundTrip;
-use super::pools::{ConnectionPools, Pool};
+use super::pools::{Body, ConnectionPools, Pool, build_body};
 use super::{clock, progress};
 use crate::wire::{self, ErrorBody, ErrorCode, NodeReport, Request, UploadResponse, WireError};
 
@@ -27,6 +31,8 @@ const BODY_TIMEOUT: Duration = Duration::from_secs(120);
 const URL_CHECK_LIFETIME: Duration = Duration::from_secs(300);
 const EARLY_UPLOAD_PAUSE: Duration = Duration::from_secs(300);
 const MAX_SHORT_RESPONSE_LENGTH: usize = 4096;
+
+type Response = hyper::Response<Incoming>;
 
 /// Why one call to one node failed.
 #[derive(Debug, Clone, thiserror::Error)]
@@ -65,15 +71,11 @@ impl CallError {
     }
 }
 
-impl From<reqwest::Error> for CallError {
-    fn from(error: reqwest::Error) -> Self {
-        let mut root_cause: &dyn std::error::Error = &error;
-        while let Some(source) = root_cause.source() {
-            root_cause = source;
-        }
-        let was_sent = !error.is_connect() && !error.is_builder();
-        if was_sent { Self::Interrupted(root_cause.to_string()) } else { Self::Connect(root_cause.to_string()) }
+fn describe_root_cause(mut error: &dyn std::error::Error) -> String {
+    while let Some(source) = error.source() {
+        error = source;
     }
+    error.to_string()
 }
 
 impl From<tokio::time::error::Elapsed> for CallError {
@@ -96,6 +98,7 @@ pub(crate) struct Node {
     /// Selects the pool for calls other than uploads.
     pub(super) is_preferred: AtomicBool,
     pools: Arc<ConnectionPools>,
+    proxy: Option<Intercept>,
     /// Until then the URL counts as checked.
     url_check_expiry: Mutex<Option<Instant>>,
     early_upload_resume_time: Mutex<Option<Instant>>,
@@ -115,6 +118,7 @@ impl Node {
             transfers: TransferHistory::default(),
             is_preferred: AtomicBool::new(false),
             pools: pools.clone(),
+            proxy: pools.find_proxy(url),
             url_check_expiry: Mutex::new(None),
             early_upload_resume_time: Mutex::new(None),
             health: Mutex::default(),
@@ -136,7 +140,13 @@ impl Node {
 
     /// Asks whether the node would take an upload, on a connection that the upload can then use.
     pub async fn request_admission(&self, request: &wire::AdmissionRequest) -> Result<(), CallError> {
-        self.send_pooled_request(&self.pools.uploads, request, READ_TIMEOUT).await
+        let start_time = Instant::now();
+        self.send_pooled_request(&self.pools.uploads, request, READ_TIMEOUT).await?;
+        // The round trip decides how many connections the upload uses.
+        if self.round_trip.get_estimate().is_none() {
+            self.round_trip.record_sample(start_time.elapsed());
+        }
+        Ok(())
     }
 
     /// Asks how many bytes the node has of an interrupted upload, on a connection that the upload can then use.
@@ -151,9 +161,10 @@ impl Node {
         wait: Duration,
     ) -> Result<R::Response, CallError> {
         let _permit = pool.permits.acquire().await;
-        let request = self.build_request(pool, Method::POST, R::PATH).body(codec::encode(request));
+        let call =
+            self.send_http_request(pool, self.build_request(Method::POST, R::PATH), build_body(codec::encode(request)));
         let start_time = Instant::now();
-        let response = timeout(wait + READ_TIMEOUT, self.send_http_request(request)).await??;
+        let response = timeout(wait + READ_TIMEOUT, call).await??;
         // A response to a long poll only bounds the round trip from above.
         if wait.is_zero() || self.round_trip.get_estimate().is_some_and(|estimate| start_time.elapsed() < estimate) {
             self.round_trip.record_sample(start_time.elapsed());
@@ -174,8 +185,9 @@ impl Node {
         max_length: usize,
     ) -> Result<T, CallError> {
         let _permit = self.pools.queries.permits.acquire().await;
-        let request = self.build_request(&self.pools.queries, Method::GET, path);
-        let body = read_response(timeout(READ_TIMEOUT, self.send_http_request(request)).await??, max_length).await?;
+        let request =
+            self.send_http_request(&self.pools.queries, self.build_request(Method::GET, path), Body::default());
+        let body = read_response(timeout(READ_TIMEOUT, request).await??, max_length).await?;
         serde_json::from_slice(&body).map_err(CallError::from_invalid)
     }
 
@@ -185,15 +197,37 @@ impl Node {
         deal: &SignedDeal,
         volume_id: Option<VolumeId>,
         resumption: Option<wire::Resumption>,
-        body: reqwest::Body,
+        body: Body,
     ) -> Result<UploadResponse, CallError> {
         let request = self
-            .build_request(&self.pools.uploads, Method::POST, wire::UPLOAD_PATH)
+            .build_request(Method::POST, wire::UPLOAD_PATH)
             .header(wire::DEAL_HEADER, wire::encode_deal_header(deal))
-            .header(reqwest::header::CONTENT_LENGTH, deal.deal.body_length() - resumption.map_or(0, |it| it.offset));
+            .header(header::CONTENT_LENGTH, deal.deal.body_length() - resumption.map_or(0, |it| it.offset));
         let header = resumption.as_ref().map(wire::encode_resumption_header);
         let request = header.into_iter().fold(request, |request, value| request.header(wire::RESUMPTION_HEADER, value));
         self.send_upload_request(request, volume_id, body).await
+    }
+
+    /// Like [`Node::send_upload`], for a file whose bytes follow in calls of [`Node::send_segments`].
+    pub async fn send_parallel_upload(
+        &self,
+        deal: &SignedDeal,
+        volume_id: Option<VolumeId>,
+        resumption: wire::Resumption,
+        catalog_entry: Option<bytes::Bytes>,
+    ) -> Result<UploadResponse, CallError> {
+        let request = self
+            .build_request(Method::POST, wire::PARALLEL_UPLOAD_PATH)
+            .header(wire::DEAL_HEADER, wire::encode_deal_header(deal))
+            .header(wire::RESUMPTION_HEADER, wire::encode_resumption_header(&resumption));
+        self.send_upload_request(request, volume_id, build_body(catalog_entry.unwrap_or_default())).await
+    }
+
+    /// Sends `body`, which has segments of the upload that `upload` names, on a connection of its own.
+    pub async fn send_segments(&self, upload: &wire::UploadOffsetRequest, body: Body) -> Result<(), CallError> {
+        let request = self.build_request(Method::POST, wire::UPLOAD_SEGMENTS_PATH);
+        self.send_upload_request(request.header(wire::UPLOAD_HEADER, wire::encode_upload_header(upload)), None, body)
+            .await
     }
 
     /// Like [`Node::send_upload`], for a `body` that has the deal at `deal_offset`.
@@ -201,9 +235,9 @@ impl Node {
         &self,
         volume_id: Option<VolumeId>,
         deal_offset: usize,
-        body: reqwest::Body,
+        body: Body,
     ) -> Result<UploadResponse, CallError> {
-        let request = self.build_request(&self.pools.uploads, Method::POST, wire::EARLY_UPLOAD_PATH);
+        let request = self.build_request(Method::POST, wire::EARLY_UPLOAD_PATH);
         self.send_upload_request(request.header(wire::DEAL_OFFSET_HEADER, deal_offset), volume_id, body).await
     }
 
@@ -217,34 +251,41 @@ impl Node {
         *self.early_upload_resume_time.lock() = Some(Instant::now() + EARLY_UPLOAD_PAUSE);
     }
 
-    async fn send_upload_request(
+    async fn send_upload_request<T: BorshDeserialize>(
         &self,
-        request: RequestBuilder,
+        request: Builder,
         volume_id: Option<VolumeId>,
-        body: reqwest::Body,
-    ) -> Result<UploadResponse, CallError> {
+        body: Body,
+    ) -> Result<T, CallError> {
         let _permit = self.pools.uploads.permits.acquire().await;
         let request = volume_id.into_iter().fold(request, |request, id| request.header(wire::VOLUME_HEADER, id));
-        decode_response(self.send_http_request(request.body(body)).await?, MAX_SHORT_RESPONSE_LENGTH).await
+        decode_response(self.send_http_request(&self.pools.uploads, request, body).await?, MAX_SHORT_RESPONSE_LENGTH)
+            .await
     }
 
-    fn build_request(&self, pool: &Pool, method: Method, path: &str) -> RequestBuilder {
-        pool.get_client().request(method, format!("{}{path}", self.url.trim_end_matches('/')))
+    fn build_request(&self, method: Method, path: &str) -> Builder {
+        let request = Builder::new().method(method).uri(format!("{}{path}", self.url.trim_end_matches('/')));
+        let credentials = self.proxy.as_ref().and_then(Intercept::basic_auth);
+        credentials.into_iter().fold(request, |request, value| request.header(header::PROXY_AUTHORIZATION, value))
     }
 
-    async fn send_http_request(&self, request: RequestBuilder) -> Result<reqwest::Response, CallError> {
+    async fn send_http_request(&self, pool: &Pool, request: Builder, body: Body) -> Result<Response, CallError> {
         if self.operator_id.is_some() && self.url_check_expiry.lock().is_none_or(|expiry| expiry < Instant::now()) {
             Box::pin(self.pools.check_operator_url(&self.url)).await.map_err(CallError::Connect)?;
             *self.url_check_expiry.lock() = Some(Instant::now() + URL_CHECK_LIFETIME);
         }
-        let response =
-            request.send().await.map_err(|error| match (error.into(), self.pools.find_proxy_host(&self.url)) {
-                (CallError::Connect(cause), Some(host)) => CallError::Connect(format!("http_proxy {host}: {cause}")),
-                (error, _) => error,
-            })?;
+        let request = request.body(body).map_err(|error| CallError::Connect(error.to_string()))?;
+        let response = pool.get_client().request(request).await.map_err(|error| {
+            let cause = describe_root_cause(&error);
+            match self.proxy.as_ref().and_then(|proxy| proxy.uri().host()) {
+                _ if !error.is_connect() => CallError::Interrupted(cause),
+                Some(host) => CallError::Connect(format!("http_proxy {host}: {cause}")),
+                None => CallError::Connect(cause),
+            }
+        })?;
         let header = response.headers().get(wire::NETWORK_HEADER);
         header.and_then(|value| value.to_str().ok()?.parse().ok()).map_or(Ok(()), |id| self.check_network_id(id))?;
-        let date = response.headers().get(reqwest::header::DATE).and_then(|value| value.to_str().ok());
+        let date = response.headers().get(header::DATE).and_then(|value| value.to_str().ok());
         if let Some(time) =
             date.and_then(|it| httpdate::parse_http_date(it).ok()?.duration_since(std::time::UNIX_EPOCH).ok())
         {
@@ -289,14 +330,14 @@ impl Node {
     }
 }
 
-async fn decode_response<T: BorshDeserialize>(response: reqwest::Response, max_length: usize) -> Result<T, CallError> {
+async fn decode_response<T: BorshDeserialize>(response: Response, max_length: usize) -> Result<T, CallError> {
     codec::decode(&read_response(response, max_length).await?, max_length).map_err(|error| match error {
         codec::DecodeError::Protocol(cause) => CallError::Version(cause),
         _ => CallError::from_invalid(error),
     })
 }
 
-async fn read_response(response: reqwest::Response, max_length: usize) -> Result<Vec<u8>, CallError> {
+async fn read_response(response: Response, max_length: usize) -> Result<Vec<u8>, CallError> {
     let status = response.status();
     let max_length = if status.is_success() { max_length } else { MAX_SHORT_RESPONSE_LENGTH };
     let body = timeout(BODY_TIMEOUT, read_body(response, max_length)).await??;
@@ -313,10 +354,13 @@ async fn read_response(response: reqwest::Response, max_length: usize) -> Result
     })
 }
 
-async fn read_body(mut response: reqwest::Response, max_length: usize) -> Result<Vec<u8>, CallError> {
-    let mut body = Vec::with_capacity(response.content_length().unwrap_or(0).min(max_length as u64) as usize);
-    progress::report_headers(response.content_length().unwrap_or(u64::MAX).min(max_length as u64));
-    while let Some(chunk) = timeout(READ_TIMEOUT, response.chunk()).await?? {
+async fn read_body(mut response: Response, max_length: usize) -> Result<Vec<u8>, CallError> {
+    let content_length = hyper::body::Body::size_hint(response.body()).exact();
+    let mut body = Vec::with_capacity(content_length.unwrap_or(0).min(max_length as u64) as usize);
+    progress::report_headers(content_length.unwrap_or(u64::MAX).min(max_length as u64));
+    while let Some(frame) = timeout(READ_TIMEOUT, response.frame()).await? {
+        let chunk =
+            frame.map_err(|error| CallError::Interrupted(describe_root_cause(&error)))?.into_data().unwrap_or_default();
         if body.len() + chunk.len() > max_length {
             return Err(CallError::Invalid(format!("the body exceeds the limit of {max_length} bytes")));
         }

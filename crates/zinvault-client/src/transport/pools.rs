@@ -4,22 +4,26 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hyper_util::client::proxy::matcher::Matcher;
+use bytes::Bytes;
+use futures::{Stream, TryStreamExt};
+use http_body_util::combinators::UnsyncBoxBody;
+use http_body_util::{BodyExt, Full, StreamBody};
+use hyper::body::Frame;
+use hyper_util::client::legacy::Client;
+use hyper_util::client::proxy::matcher::{Intercept, Matcher};
+use hyper_util::rt::{TokioExecutor, TokioTimer};
 use parking_lot::RwLock;
-use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use tokio::sync::Semaphore;
 use zinvault_config::address::{AddressPolicy, parse_operator_url, to_host_and_port};
 use zinvault_config::fit_to_file_limit;
 use zinvault_ledger::ids::NetworkId;
 use zinvault_ledger::upload_order::BASE_OPEN_VOLUMES;
 
+use super::connector::Connector;
 use super::directory::PREFERRED_OPERATOR_COUNT;
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(6);
 /// Below the 120 s after which a node closes it. A gateway that uploads once a minute needs no new connections.
 const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(100);
-/// How long sent bytes may stay unacknowledged. A node lets a request body pause for 60 s.
-const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(70);
 /// Behind a proxy, names often have no local answer.
 const PROXIED_LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
 /// The most connections of one pool that are in use, and the most that are idle.
@@ -27,25 +31,18 @@ const MAX_CONNECTION_COUNT: usize = 16_384;
 /// The long polls for the tip must leave room for other calls.
 const MIN_CONNECTION_COUNT: usize = 8;
 
-/// Applies the policy to the very addresses that a connection uses, so a name cannot change after its check.
-struct Resolver {
-    policy: Arc<AddressPolicy>,
-    proxy_host: Option<String>,
+type HttpClient = Client<Connector, Body>;
+/// The body of a request.
+pub(crate) type Body = UnsyncBoxBody<Bytes, io::Error>;
+
+/// Builds a body that has all of its bytes.
+pub(super) fn build_body(bytes: impl Into<Bytes>) -> Body {
+    Full::new(bytes.into()).map_err(|never| match never {}).boxed_unsync()
 }
 
-impl Resolve for Resolver {
-    fn resolve(&self, name: Name) -> Resolving {
-        let (policy, is_proxy) = (self.policy.clone(), self.proxy_host.as_deref() == Some(name.as_str()));
-        Box::pin(async move {
-            let host = format!("{}:0", name.as_str());
-            let addresses: Vec<_> = if is_proxy {
-                tokio::net::lookup_host(host).await?.collect()
-            } else {
-                policy.resolve_address(&host).await?
-            };
-            Ok(Box::new(addresses.into_iter()) as Addrs)
-        })
-    }
+/// Builds a body that takes the next of `chunks` when its connection has room.
+pub(crate) fn stream_body(chunks: impl Stream<Item = io::Result<Bytes>> + Send + 'static) -> Body {
+    StreamBody::new(chunks.map_ok(Frame::data)).boxed_unsync()
 }
 
 /// Connections of one kind.
@@ -54,48 +51,41 @@ pub(crate) struct Pool {
     pub permits: Semaphore,
     max_connection_count: usize,
     /// The client, and the number of nodes among which it divides the idle connections.
-    client: RwLock<(reqwest::Client, usize)>,
-    resolver: Arc<Resolver>,
+    client: RwLock<(HttpClient, usize)>,
+    connector: Connector,
 }
 
 impl Pool {
-    fn new(resolver: &Arc<Resolver>, file_limit_divisor: u64) -> Result<Self, reqwest::Error> {
+    fn new(connector: &Connector, file_limit_divisor: u64) -> Self {
         let max_connection_count =
             fit_to_file_limit(MAX_CONNECTION_COUNT, file_limit_divisor).max(MIN_CONNECTION_COUNT);
-        Ok(Self {
+        Self {
             permits: Semaphore::new(max_connection_count),
             max_connection_count,
-            client: RwLock::new((build_client(resolver, max_connection_count)?, 1)),
-            resolver: resolver.clone(),
-        })
+            client: RwLock::new((build_client(connector, max_connection_count), 1)),
+            connector: connector.clone(),
+        }
     }
 
-    pub fn get_client(&self) -> reqwest::Client {
+    pub(super) fn get_client(&self) -> HttpClient {
         self.client.read().0.clone()
     }
 
     /// The library bounds idle connections only for each host, so a longer directory needs a new client.
     fn set_node_count(&self, node_count: usize) {
         let (mut client, node_count) = (self.client.write(), node_count.next_power_of_two());
-        if node_count > client.1
-            && let Ok(new_client) = build_client(&self.resolver, self.max_connection_count / node_count)
-        {
-            *client = (new_client, node_count);
+        if node_count > client.1 {
+            *client = (build_client(&self.connector, self.max_connection_count / node_count), node_count);
         }
     }
 }
 
-/// The client follows `http_proxy` and `no_proxy`.
-fn build_client(resolver: &Arc<Resolver>, max_idle_count_per_node: usize) -> Result<reqwest::Client, reqwest::Error> {
-    reqwest::Client::builder()
-        .dns_resolver(resolver.clone())
-        .redirect(reqwest::redirect::Policy::none())
-        .tcp_nodelay(true)
-        .tcp_user_timeout(UNACKNOWLEDGED_TIMEOUT)
-        .connect_timeout(CONNECT_TIMEOUT)
+fn build_client(connector: &Connector, max_idle_count_per_node: usize) -> HttpClient {
+    Client::builder(TokioExecutor::new())
+        .pool_timer(TokioTimer::new())
         .pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)
         .pool_max_idle_per_host(max_idle_count_per_node)
-        .build()
+        .build(connector.clone())
 }
 
 /// Pools for uploads, for calls to the preferred operators and for other calls, with at most 7/16 of the file descriptors.
@@ -108,8 +98,7 @@ pub(crate) struct ConnectionPools {
     pub queries: Pool,
     /// On a large network, `queries` keeps one idle connection to a node at most.
     pub preferred_queries: Pool,
-    resolver: Arc<Resolver>,
-    proxies: Matcher,
+    connector: Connector,
 }
 
 impl std::fmt::Debug for ConnectionPools {
@@ -120,14 +109,11 @@ impl std::fmt::Debug for ConnectionPools {
 
 impl ConnectionPools {
     /// Creates empty pools for the nodes of `network_id`.
-    pub fn new(network_id: NetworkId, policy: AddressPolicy) -> Result<Arc<Self>, reqwest::Error> {
-        let proxies = Matcher::from_env();
-        let proxy_host = find_proxy_host(&proxies, "http://operator.invalid");
-        let resolver = Arc::new(Resolver { policy: Arc::new(policy), proxy_host });
-        let (uploads, queries) = (Pool::new(&resolver, 8)?, Pool::new(&resolver, 16)?);
-        let preferred_queries = Pool::new(&resolver, 32)?;
+    pub fn new(network_id: NetworkId, policy: AddressPolicy) -> Arc<Self> {
+        let connector = Connector { policy: Arc::new(policy), proxies: Arc::new(Matcher::from_env()) };
+        let [uploads, queries, preferred_queries] = [8, 16, 32].map(|divisor| Pool::new(&connector, divisor));
         preferred_queries.set_node_count(PREFERRED_OPERATOR_COUNT);
-        Ok(Arc::new(Self { network_id, uploads, queries, preferred_queries, resolver, proxies }))
+        Arc::new(Self { network_id, uploads, queries, preferred_queries, connector })
     }
 
     /// Divides the idle connections among `node_count` nodes, and those for uploads among the entry holders.
@@ -136,26 +122,21 @@ impl ConnectionPools {
         self.queries.set_node_count(node_count);
     }
 
-    /// Returns the host of the proxy through which `url` is reached.
-    pub fn find_proxy_host(&self, url: &str) -> Option<String> {
-        find_proxy_host(&self.proxies, url)
+    /// Returns the proxy through which `url` is reached.
+    pub fn find_proxy(&self, url: &str) -> Option<Intercept> {
+        self.connector.proxies.intercept(&url.parse().ok()?)
     }
 
-    /// Checks the form of a URL from the ledger, and its address in the cases that the [`Resolver`] does not see.
+    /// Checks the form of a URL from the ledger, and its address in the cases that the [`Connector`] does not see.
     pub async fn check_operator_url(&self, url: &str) -> Result<(), String> {
         let url = parse_operator_url(url)?;
-        let is_proxied = self.find_proxy_host(url.as_str()).is_some();
-        if url.domain().is_some() && !is_proxied && url.domain() != self.resolver.proxy_host.as_deref() {
+        if url.domain().is_some() && self.find_proxy(url.as_str()).is_none() {
             return Ok(());
         }
         let address = to_host_and_port(url.as_str()).unwrap_or_default();
-        match tokio::time::timeout(PROXIED_LOOKUP_TIMEOUT, self.resolver.policy.resolve_address(&address)).await {
+        match tokio::time::timeout(PROXIED_LOOKUP_TIMEOUT, self.connector.policy.resolve_address(&address)).await {
             Ok(Err(error)) if error.kind() == io::ErrorKind::PermissionDenied => Err(error.to_string()),
             _ => Ok(()),
         }
     }
-}
-
-fn find_proxy_host(proxies: &Matcher, url: &str) -> Option<String> {
-    Some(proxies.intercept(&url.parse().ok()?)?.uri().host()?.to_ascii_lowercase())
 }

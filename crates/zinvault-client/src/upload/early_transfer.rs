@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::StreamExt;
+use futures::{StreamExt, TryStreamExt};
 use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
 use zinvault_ledger::codec;
@@ -14,7 +14,7 @@ use zinvault_upload::{DeliveryMark, Target, TransferError, TransferFailure};
 
 use super::UploadRequest;
 use super::transfer::convert_call_error;
-use crate::transport::{CallError, Node};
+use crate::transport::{CallError, Node, stream_body};
 use crate::wire::{ErrorCode, UploadResponse};
 
 /// A request whose body lacks only the signed deal.
@@ -41,7 +41,7 @@ impl EarlyTransfer {
         let contents = Vec::from_iter(request.catalog_entry.clone().into_iter().chain([bytes.clone()]));
         let body_length = contents.iter().map(Bytes::len).sum();
         let chunks = futures::stream::iter(contents).map(Ok).chain(futures::stream::once(deal_receiver));
-        let (body, receiver) = (reqwest::Body::wrap_stream(chunks), node.clone());
+        let (body, receiver) = (stream_body(chunks.map_err(std::io::Error::other)), node.clone());
         let task = tokio::spawn(async move { receiver.send_early_upload(target.volume_id, body_length, body).await });
         Self { target, start_mark, bytes, node, deal_sender, task: AbortOnDropHandle::new(task) }
     }

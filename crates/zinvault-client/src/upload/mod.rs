@@ -5,6 +5,7 @@ mod early_lookup;
 mod early_transfer;
 mod funds;
 mod near_nodes;
+mod parallel_transfer;
 mod progress;
 mod sender;
 pub(crate) mod stages;

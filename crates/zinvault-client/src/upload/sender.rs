@@ -19,6 +19,7 @@ use zinvault_upload::{
 use super::UploadRequest;
 use super::early_transfer::EarlyTransfer;
 use super::funds::BalanceEstimates;
+use super::parallel_transfer::ConnectionBudget;
 use super::transfer::{Transfer, check_file_id, convert_read_error};
 use crate::chain::LightClient;
 use crate::transport::{CallError, Node, clock};
@@ -40,6 +41,7 @@ pub(crate) struct Sender {
     slot_wakers: Mutex<BTreeMap<Slot, oneshot::Sender<()>>>,
     order_fetch_time: Mutex<Option<Instant>>,
     order_fetch_lock: tokio::sync::Mutex<()>,
+    connection_budget: ConnectionBudget,
 }
 
 /// A slot of the window, which is released on drop.
@@ -61,8 +63,17 @@ impl Sender {
     /// Creates a sender with no running transfers.
     pub fn new(light_client: Arc<LightClient>) -> Self {
         let context = Mutex::new(Context::new(light_client.network.parameters().clone(), rand::random()));
-        let (balance_estimates, slot_wakers, order_fetch_time, order_fetch_lock) = Default::default();
-        Self { light_client, context, balance_estimates, slot_wakers, order_fetch_time, order_fetch_lock }
+        let (balance_estimates, slot_wakers, order_fetch_time, order_fetch_lock, connection_budget) =
+            Default::default();
+        Self {
+            light_client,
+            context,
+            balance_estimates,
+            slot_wakers,
+            order_fetch_time,
+            order_fetch_lock,
+            connection_budget,
+        }
     }
 
     /// Returns the context of all uploads, with the current time and chain position.
@@ -215,7 +226,7 @@ impl Sender {
                 let call = match action {
                     PassAction::RequestAdmission(_) => transfer.clone().request_admission(&deal).boxed(),
                     PassAction::StartTransfer(_) => {
-                        let send = transfer.clone().send_deal(&deal, request, bytes.clone());
+                        let send = transfer.clone().send_deal(&deal, request, bytes.clone(), &self.connection_budget);
                         match early_transfer.take().filter(|early| early.target == target) {
                             Some(early) => early.finish(&deal, send).boxed(),
                             None => send.boxed(),

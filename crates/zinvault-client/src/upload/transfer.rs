@@ -11,11 +11,12 @@ use zinvault_ledger::deal::{Deal, SignedDeal};
 use zinvault_ledger::ids::{FileId, VolumeId};
 use zinvault_upload::{TransferError, TransferFailure, UploadError};
 
+use super::parallel_transfer::{self, ConnectionBudget};
 use super::{Content, UploadRequest};
-use crate::transport::{CallError, Node};
+use crate::transport::{CallError, Node, stream_body};
 use crate::wire::{AdmissionRequest, ErrorCode, Resumption, UploadOffsetRequest, WireError};
 
-const STREAM_CHUNK_LENGTH: u64 = 256 << 10;
+pub(super) const STREAM_CHUNK_LENGTH: u64 = 256 << 10;
 /// For a file of this size, a round trip to ask for the bytes of an earlier transfer costs little.
 const MIN_INQUIRY_SIZE: u64 = 128 << 20;
 /// The waits before the attempts to reach an operator after an interruption. Then the pass tries another operator.
@@ -61,8 +62,8 @@ pub(super) fn convert_call_error(node: &Node, call_error: CallError) -> Transfer
 pub(super) struct Transfer {
     /// `None` if the operator is not in the directory.
     node: Option<Arc<Node>>,
-    volume_id: Option<VolumeId>,
-    sent_length: AtomicU64,
+    pub volume_id: Option<VolumeId>,
+    pub sent_length: AtomicU64,
     /// Of the start of a streamed file.
     hasher: Mutex<Option<Box<blake3::Hasher>>>,
     /// A local read error, which the HTTP client would report as a connection failure.
@@ -90,6 +91,7 @@ impl Transfer {
         deal: &SignedDeal,
         request: &UploadRequest,
         bytes: Option<Bytes>,
+        budget: &ConnectionBudget,
     ) -> Result<(), TransferFailure> {
         let node = self.get_node()?;
         let result = match bytes {
@@ -97,7 +99,7 @@ impl Transfer {
                 self.sent_length.store(bytes.len() as u64, Ordering::Relaxed);
                 self.send_body(node, deal, request, None, futures::stream::iter([Ok(bytes)])).await
             }
-            None => self.stream_file(node, deal, request).await,
+            None => self.stream_file(node, deal, request, budget).await,
         };
         result.map_err(|error| self.convert_error(node, error))
     }
@@ -110,7 +112,7 @@ impl Transfer {
         resumption: Option<Resumption>,
         file: impl Stream<Item = std::io::Result<Bytes>> + Send + 'static,
     ) -> Result<(), CallError> {
-        let body = reqwest::Body::wrap_stream(futures::stream::iter(request.catalog_entry.clone().map(Ok)).chain(file));
+        let body = stream_body(futures::stream::iter(request.catalog_entry.clone().map(Ok)).chain(file));
         node.send_upload(deal, self.volume_id, resumption, body).await.map(drop)
     }
 
@@ -120,6 +122,7 @@ impl Transfer {
         node: &Node,
         deal: &SignedDeal,
         request: &UploadRequest,
+        budget: &ConnectionBudget,
     ) -> Result<(), CallError> {
         let (deal_id, size) = (deal.deal.compute_id(), deal.deal.size);
         let token =
@@ -128,9 +131,21 @@ impl Transfer {
         if size >= MIN_INQUIRY_SIZE {
             offset = node.fetch_upload_offset(&offset_request).await.unwrap_or(0).min(size);
         }
+        let mut allows_parallel = true;
         loop {
-            let file = self.clone().stream_content(request.content.clone(), deal.deal, offset);
-            let error = match self.send_body(node, deal, request, Some(Resumption { token, offset }), file).await {
+            let resumption = Resumption { token, offset };
+            let connections = allows_parallel.then(|| budget.reserve_connections(node, size - offset)).flatten();
+            let is_parallel = connections.is_some();
+            let result = match connections {
+                Some(connections) => {
+                    parallel_transfer::send_file(self, node, deal, request, resumption, connections).await
+                }
+                None => {
+                    let file = self.clone().stream_content(request.content.clone(), deal.deal, offset);
+                    self.send_body(node, deal, request, Some(resumption), file).await
+                }
+            };
+            let error = match result {
                 Ok(()) => return Ok(()),
                 Err(error @ CallError::Refused(_)) => return Err(error),
                 Err(error @ CallError::Connect(_)) if offset == 0 => return Err(error),
@@ -140,6 +155,8 @@ impl Transfer {
             let stored_length = find_stored_length(node, &offset_request).await;
             match stored_length.filter(|length| (offset + 1..=size).contains(length)) {
                 Some(length) => offset = length,
+                // The operator may be an earlier release, or the link too slow for several connections.
+                None if is_parallel => allows_parallel = false,
                 None if offset == 0 => return Err(error),
                 // The operator has received bytes, whatever the last error says.
                 None => return Err(CallError::Interrupted(error.to_string())),
@@ -176,30 +193,47 @@ impl Transfer {
                 transfer.sent_length.store(position, Ordering::Relaxed);
                 return Ok(None);
             }
-            // An earlier transfer has sent these bytes, but the file id covers them too.
-            while transfer.get_hashed_length() < position {
-                transfer.read_chunk(&content, &deal, transfer.get_hashed_length()).await?;
-                transfer.sent_length.fetch_max(transfer.get_hashed_length().min(position), Ordering::Relaxed);
-            }
-            let chunk = transfer.read_chunk(&content, &deal, position).await?;
+            let chunk = transfer.read_next_chunk(&content, &deal, position, STREAM_CHUNK_LENGTH).await?;
             let end = position + chunk.len() as u64;
             transfer.sent_length.fetch_max(end, Ordering::Relaxed);
             Ok(Some((chunk, (transfer, content, end))))
         })
     }
 
+    /// Reads up to `max_length` bytes at `position`.
+    pub async fn read_next_chunk(
+        &self,
+        content: &Content,
+        deal: &Deal,
+        position: u64,
+        max_length: u64,
+    ) -> std::io::Result<Bytes> {
+        // An earlier transfer has sent these bytes, but the file id covers them too.
+        while self.get_hashed_length() < position {
+            self.read_chunk(content, deal, self.get_hashed_length(), STREAM_CHUNK_LENGTH).await?;
+            self.sent_length.fetch_max(self.get_hashed_length().min(position), Ordering::Relaxed);
+        }
+        self.read_chunk(content, deal, position, max_length).await
+    }
+
     fn get_hashed_length(&self) -> u64 {
         self.hasher.lock().as_ref().map_or(0, |hasher| hasher.count())
     }
 
-    /// Reads the chunk at `position`, and hashes it if it is the next one. The last one fails if the file has changed.
-    async fn read_chunk(&self, content: &Content, deal: &Deal, position: u64) -> std::io::Result<Bytes> {
-        let chunk = (content.read_range(position, STREAM_CHUNK_LENGTH.min(deal.size - position) as usize).await)
+    /// Reads the chunk at `position`, and hashes the bytes that are new. The last one fails if the file has changed.
+    async fn read_chunk(
+        &self,
+        content: &Content,
+        deal: &Deal,
+        position: u64,
+        max_length: u64,
+    ) -> std::io::Result<Bytes> {
+        let chunk = (content.read_range(position, max_length.min(deal.size - position) as usize).await)
             .inspect_err(|error| *self.content_error.lock() = Some(convert_read_error(error)))?;
         let mut hasher = self.hasher.lock();
         let hasher = hasher.get_or_insert_default();
-        if hasher.count() == position {
-            hasher.update(&chunk);
+        if let Some(new_bytes) = hasher.count().checked_sub(position).and_then(|length| chunk.get(length as usize..)) {
+            hasher.update(new_bytes);
         }
         if hasher.count() == deal.size
             && let Err(error) = check_file_id(deal.file_id, hasher.finalize())

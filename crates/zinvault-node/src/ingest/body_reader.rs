@@ -17,6 +17,11 @@ const BODY_BASE_TIMEOUT: Duration = Duration::from_secs(15);
 /// How long the connection of a refused upload stays open, so that the client reads the error before a reset.
 const REFUSAL_LINGER_TIME: Duration = Duration::from_secs(2);
 
+/// Computes the time that a client has for `length` bytes of a body.
+pub(super) fn compute_body_timeout(length: u64) -> Duration {
+    BODY_BASE_TIMEOUT + Duration::from_secs(length / MIN_BODY_BYTES_PER_SECOND)
+}
+
 /// Splits a request body into segments, and checks its length against the deal's size.
 pub(super) struct BodyReader {
     stream: BodyDataStream,
@@ -38,7 +43,7 @@ impl BodyReader {
     pub async fn read_bytes(&mut self, max_length: u64) -> Result<Bytes, WireError> {
         let offset = self.received_length - self.unread_bytes.len() as u64;
         let length = (self.file_size - offset).min(max_length);
-        let timeout = BODY_BASE_TIMEOUT + Duration::from_secs(length / MIN_BODY_BYTES_PER_SECOND);
+        let timeout = compute_body_timeout(length);
         let read_bytes = async {
             let mut segment = BytesMut::with_capacity(length as usize);
             while segment.len() < length as usize {

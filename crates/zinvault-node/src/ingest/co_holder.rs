@@ -104,7 +104,8 @@ fn forward_to_standbys(ingest: &Ingest, sender: PublicKey, offer: DealOffer, fil
         if ingest.takes_early_copies(&peer)
             && let Ok(permit) = ingest.forwarding_permits.clone().try_acquire_many_owned(byte_count)
         {
-            let (network, body, timeout) = (network.clone(), codec::encode(&request), ingest.get_request_timeout());
+            let (network, body, timeout) =
+                (network.clone(), codec::encode(&request), ingest.get_transfer_timeout(byte_count as usize));
             tokio::spawn(async move {
                 let _ = network.request(peer, Protocol::Ingest, body, timeout).await;
                 drop(permit);

@@ -9,6 +9,7 @@ mod co_holder;
 mod early_upload;
 mod errors;
 mod messages;
+mod parallel_upload;
 mod probe;
 mod push_receiver;
 mod push_sender;
@@ -28,7 +29,7 @@ use std::time::Duration;
 use axum::Router;
 use axum::routing::post;
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 use zinvault_holder::ingest::{Destination, get_request_timeout_ms};
 use zinvault_http::RouterExt;
 use zinvault_http::quota::Quota;
@@ -52,10 +53,14 @@ const MAX_BUFFERED_BYTES: u64 = 128 << 20;
 const REQUEST_OVERHEAD_BYTES: u64 = 8 << 10;
 /// The large files that are written at one time. Each buffers a few MiB. One account gets half.
 const MAX_STREAMED_FILES: u64 = 48;
+/// The requests that bring segments of those files, each with a buffer of one. One account gets half.
+const MAX_SEGMENT_REQUESTS: u64 = 128;
 /// The file bytes on their way to standbys. It covers the rate limit of a volume on the slowest link.
 const MAX_FORWARDED_BYTES: usize = 64 << 20;
 /// The segments of all large files that are in flight between this node and its peers, beyond two for each file.
 const MAX_SEGMENTS_IN_FLIGHT: usize = 192;
+/// The lowest rate that a request between operators is expected to get. Probes find a silent holder much sooner.
+const MIN_PEER_BYTES_PER_SECOND: u64 = 256 << 10;
 
 /// What the tasks of the upload path share.
 pub(crate) struct Ingest {
@@ -65,21 +70,29 @@ pub(crate) struct Ingest {
     range_activity: RangeActivity,
     buffer_quota: Arc<Quota>,
     stream_quota: Arc<Quota>,
+    connection_quota: Arc<Quota>,
     forwarding_permits: Arc<Semaphore>,
     segment_permits: Semaphore,
     transfers: Mutex<Transfers>,
+    transfer_started: Notify,
     pushes: Mutex<Pushes>,
     pending_uploads: Mutex<PendingUploads>,
     accepted_count: Counter,
     refused_count: Counter,
     deferred_count: Counter,
     relayed_count: Counter,
+    segment_request_count: Counter,
     acknowledgement_seconds: Histogram,
 }
 
 impl Ingest {
     fn get_request_timeout(&self) -> Duration {
         Duration::from_millis(get_request_timeout_ms(self.context.parameters()))
+    }
+
+    /// Returns the timeout of a request to another operator that carries `byte_count` bytes of files.
+    fn get_transfer_timeout(&self, byte_count: usize) -> Duration {
+        self.get_request_timeout() + Duration::from_secs(byte_count as u64 / MIN_PEER_BYTES_PER_SECOND)
     }
 
     fn admit_upload(&self, deal: &Deal, requested_id: Option<VolumeId>) -> Result<Destination, WireError> {
@@ -120,15 +133,19 @@ pub(crate) fn start(
         range_activity: RangeActivity::default(),
         buffer_quota: Quota::new("upload buffer bytes", MAX_BUFFERED_BYTES),
         stream_quota: Quota::new("transfers of large files", MAX_STREAMED_FILES),
+        connection_quota: Quota::new("connections for segments", MAX_SEGMENT_REQUESTS),
         forwarding_permits: Arc::new(Semaphore::new(MAX_FORWARDED_BYTES)),
         segment_permits: Semaphore::new(MAX_SEGMENTS_IN_FLIGHT),
         transfers: Mutex::default(),
+        transfer_started: Notify::new(),
         pushes: Mutex::default(),
         pending_uploads: Mutex::default(),
         accepted_count: metrics.register_counter("uploads_accepted", "Uploads that three holders acknowledged"),
         refused_count: metrics.register_counter("uploads_refused", "Uploads that were answered with an error"),
         deferred_count: metrics.register_counter("admissions_refused", "Uploads refused before any byte was sent"),
         relayed_count: metrics.register_counter("uploads_relayed", "Accepted uploads whose volume this node selected"),
+        segment_request_count: metrics
+            .register_counter("segment_requests", "Connections that brought segments of a large file"),
         acknowledgement_seconds: metrics
             .register_histogram("upload_acknowledgement_seconds", "Time from an upload's request to its acceptance"),
     });
@@ -139,6 +156,8 @@ pub(crate) fn start(
     context.spawn_service("relayed uploads", relay::serve_requests(ingest.clone()));
     let router = Router::new()
         .route(UPLOAD_PATH, post(route::handle_upload))
+        .route(zinvault_wire::PARALLEL_UPLOAD_PATH, post(route::handle_parallel_upload))
+        .route(zinvault_wire::UPLOAD_SEGMENTS_PATH, post(parallel_upload::handle_segments))
         .route_request(route::handle_admission)
         .route_request(streamed_body::handle_offset_request);
     let router = router.route(zinvault_wire::EARLY_UPLOAD_PATH, post(early_upload::handle_early_upload));

@@ -50,7 +50,7 @@ async fn send_relay_request(ingest: &Ingest, peer: PublicKey, upload: &Upload, v
     let response = if upload.is_streamed {
         send_streamed_request(ingest, peer, Protocol::Relay, &deal.deal, body, replication_timeout).await
     } else {
-        let timeout = ingest.get_request_timeout() + replication_timeout;
+        let timeout = ingest.get_transfer_timeout(body.len()) + replication_timeout;
         ingest.context.network.request(peer, Protocol::Relay, body, timeout).await
     };
     let decode_result = |bytes: Bytes| serde_json::from_slice(&bytes[..bytes.len().min(MAX_CONTROL_LENGTH)]);

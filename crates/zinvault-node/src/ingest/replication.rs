@@ -129,7 +129,10 @@ impl Ingest {
         let peer = co_holder.keys.transport_key;
         let response = match streamed_deal {
             Some(deal) => send_streamed_request(&self, peer, Protocol::Ingest, &deal, body, Duration::ZERO).await,
-            None => self.context.network.request(peer, Protocol::Ingest, body, self.get_request_timeout()).await,
+            None => {
+                let timeout = self.get_transfer_timeout(body.len());
+                self.context.network.request(peer, Protocol::Ingest, body, timeout).await
+            }
         };
         let is_signed = |acknowledgement: &Acknowledgement| {
             let deals_hash = DealBatch::hash_deals(offer.volume_id, &offer.deals);

@@ -36,6 +36,24 @@ pub(super) async fn handle_upload(
     headers: HeaderMap,
     body: Body,
 ) -> Result<Encoded<UploadResponse>, WireError> {
+    answer_upload(ingest, headers, body, false).await
+}
+
+pub(super) async fn handle_parallel_upload(
+    State(ingest): State<Arc<Ingest>>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Encoded<UploadResponse>, WireError> {
+    answer_upload(ingest, headers, body, true).await
+}
+
+/// With `is_parallel`, the body has only the catalog entry.
+async fn answer_upload(
+    ingest: Arc<Ingest>,
+    headers: HeaderMap,
+    body: Body,
+    is_parallel: bool,
+) -> Result<Encoded<UploadResponse>, WireError> {
     let start_time = Instant::now();
     let (signed_deal, requested_id) = (decode_deal_header(&headers)?, decode_volume_header(&headers)?);
     let resumption = decode_resumption_header(&headers)?;
@@ -44,8 +62,12 @@ pub(super) async fn handle_upload(
         let message = format!("the offset is {offset}, expected at most the size {size} of a streamed file");
         return Err(WireError::new(ErrorCode::BadRequest, message));
     }
-    let mut reader = BodyReader::new(body, signed_deal.deal.body_length() - offset);
-    match accept_upload(&ingest, signed_deal, requested_id, resumption, &mut reader).await {
+    if is_parallel && (resumption.is_none() || size <= MAX_BUFFERED_FILE_SIZE) {
+        let message = format!("a parallel upload needs a resumption header, and a size above {MAX_BUFFERED_FILE_SIZE}");
+        return Err(WireError::new(ErrorCode::BadRequest, message));
+    }
+    let mut reader = BodyReader::new(body, signed_deal.deal.body_length() - if is_parallel { size } else { offset });
+    match accept_upload(&ingest, signed_deal, requested_id, resumption, &mut reader, is_parallel).await {
         Ok(volume_id) => {
             ingest.accepted_count.inc();
             ingest.acknowledgement_seconds.observe(start_time.elapsed().as_secs_f64());
@@ -71,6 +93,7 @@ async fn accept_upload(
     requested_id: Option<VolumeId>,
     resumption: Option<Resumption>,
     reader: &mut BodyReader,
+    is_parallel: bool,
 ) -> UploadResult {
     let (deal, mut upload) = (signed_deal.deal, reserve_upload(ingest, signed_deal, requested_id)?);
     let destination = ingest.admit_upload(&deal, requested_id)?;
@@ -83,7 +106,7 @@ async fn accept_upload(
             Destination::Volume(id) => ingest.holder.call_ingest(|holder| holder.plan_segment_route(None, id)),
             Destination::Relay => None,
         };
-        stage_streamed_body(ingest, upload.deal, resumption, route, reader).await?;
+        stage_streamed_body(ingest, upload.deal, resumption, route, (!is_parallel).then_some(reader)).await?;
     } else {
         contents.insert(0, reader.read_bytes(deal.size).await?);
     }

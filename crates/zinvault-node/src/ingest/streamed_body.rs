@@ -9,7 +9,7 @@ use zinvault_seal::content::{SEGMENT_LENGTH, count_segments};
 use zinvault_wire::{ErrorCode, Resumption, UploadOffsetRequest, WireError};
 
 use super::Ingest;
-use super::body_reader::BodyReader;
+use super::body_reader::{BodyReader, compute_body_timeout};
 use super::transfers::{Sender, Transfer};
 
 pub(super) async fn handle_offset_request(ingest: Arc<Ingest>, request: UploadOffsetRequest) -> Result<u64, WireError> {
@@ -30,12 +30,14 @@ impl Drop for AbandonOnDrop {
 }
 
 /// Reads the rest of the body, checks the whole file against its deal, and makes it durable.
+///
+/// Without a `reader`, other requests bring the segments.
 pub(super) async fn stage_streamed_body(
     ingest: &Arc<Ingest>,
     keyed: KeyedDeal,
     resumption: Option<Resumption>,
     route: Option<SegmentRoute>,
-    reader: &mut BodyReader,
+    reader: Option<&mut BodyReader>,
 ) -> Result<(), WireError> {
     let (deal, _reservation) = (keyed.deal, ingest.stream_quota.try_reserve(keyed.deal.account_id, 1)?);
     let Resumption { token, offset } = resumption.unwrap_or(Resumption { token: Hash(rand::random()), offset: 0 });
@@ -45,11 +47,15 @@ pub(super) async fn stage_streamed_body(
             && (transfer.file.deal.size, transfer.file.deal.sha256) == (deal.size, deal.sha256)
             && transfer.file.count_readable_segments() >= Some(first_index)
     };
-    let transfer = match offset {
-        0 => Some(ingest.start_transfer(sender, None, keyed, route).await?),
-        _ => ingest.find_transfer(sender, deal.compute_id()).filter(is_resumable),
+    // Requests with segments may already be using the transfer of an earlier attempt.
+    let transfer = match ingest.find_transfer(sender, deal.compute_id()).filter(is_resumable) {
+        transfer if offset > 0 || transfer.is_some() && reader.is_none() => transfer,
+        _ => Some(ingest.start_transfer(sender, None, keyed, route).await?),
     };
-    if let Some(transfer) = transfer {
+    let is_parallel = reader.is_none();
+    if let Some(transfer) = transfer.as_ref().filter(|_| is_parallel) {
+        transfer.wait_for_segments(compute_body_timeout(SEGMENT_LENGTH as u64)).await?;
+    } else if let Some((transfer, reader)) = transfer.zip(reader) {
         let _guard = resumption.is_none().then(|| AbandonOnDrop(transfer.clone()));
         let (segment_count, mut segment) = (count_segments(deal.size), reader.read_segment().await?);
         for index in first_index..segment_count {
@@ -60,7 +66,7 @@ pub(super) async fn stage_streamed_body(
         }
     }
     // The first request may have had an earlier expiry.
-    if offset > 0 && !ingest.extend_staged_file(deal).await? {
+    if (offset > 0 || is_parallel) && !ingest.extend_staged_file(deal).await? {
         let message = format!("the offset is {offset}, but the operator does not have that many bytes of the upload");
         return Err(WireError::new(ErrorCode::Unavailable, message));
     }

@@ -36,6 +36,25 @@ pub(super) struct Transfer {
     activity_time: parking_lot::Mutex<Instant>,
 }
 
+impl Transfer {
+    /// Waits until other requests have completed the file, or have written no segment for `idle_timeout`.
+    pub async fn wait_for_segments(&self, idle_timeout: Duration) -> Result<(), WireError> {
+        *self.activity_time.lock() = Instant::now();
+        let message = loop {
+            let idle_time = self.activity_time.lock().elapsed();
+            let Some(remainder) = idle_timeout.checked_sub(idle_time) else {
+                break format!("no segment has arrived for {idle_timeout:?}");
+            };
+            match tokio::time::timeout(remainder, self.file.wait_for_end()).await {
+                Ok(true) => return Ok(()),
+                Ok(false) => break "the transfer has failed".to_owned(),
+                Err(_) => {}
+            }
+        };
+        Err(WireError::new(ErrorCode::Unavailable, message))
+    }
+}
+
 /// A transfer is in use while a request holds a reference to it.
 #[derive(Default)]
 pub(super) struct Transfers(HashMap<(Sender, DealId), Arc<Transfer>>);
@@ -57,6 +76,17 @@ impl Ingest {
         self.transfers.lock().0.get(&(sender, deal_id)).cloned()
     }
 
+    /// Waits until the transfer exists.
+    pub(super) async fn wait_for_transfer(&self, sender: Sender, deal_id: DealId) -> Arc<Transfer> {
+        loop {
+            let notification = self.transfer_started.notified();
+            match self.find_transfer(sender, deal_id) {
+                Some(transfer) => return transfer,
+                None => notification.await,
+            }
+        }
+    }
+
     /// Starts to receive the file of `keyed` from its first byte, and to pass it on and preseal it along `route`.
     pub(super) async fn start_transfer(
         self: &Arc<Self>,
@@ -69,6 +99,7 @@ impl Ingest {
         let (key, activity_time) = ((sender, keyed.deal.compute_id()), Instant::now().into());
         let transfer = Arc::new(Transfer { key, file: file.clone(), source_id, activity_time });
         self.transfers.lock().insert_transfer(transfer.clone());
+        self.transfer_started.notify_waiters();
         if let Some(SegmentRoute { volume_id, role, receivers }) = route {
             self.sealer.preseal_large_file(role, &file);
             for receiver in receivers {

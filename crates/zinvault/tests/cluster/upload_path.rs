@@ -7,7 +7,7 @@ use zinvault_client::wire::{
     DEAL_HEADER, DEAL_OFFSET_HEADER, EARLY_UPLOAD_PATH, ErrorBody, ErrorCode, RESUMPTION_HEADER, Request, Resumption,
     UPLOAD_PATH, UploadOffsetRequest, UploadOrderRequest, VOLUME_HEADER, encode_deal_header, encode_resumption_header,
 };
-use zinvault_client::{FileDigest, Network, key_file};
+use zinvault_client::{FileDigest, Network, key_file, wire};
 use zinvault_ledger::deal::{Deal, SignedDeal};
 use zinvault_ledger::upload_order::{UploadVolume, VolumeRole};
 use zinvault_ledger::{Hash, codec};
@@ -192,4 +192,54 @@ fn plaintext_and_refreshed_copies_are_deleted_once_their_successors_are_final() 
         "no refresh is recorded"
     );
     assert_eq!(records.iter().find(|record| record["type"] == "copy_suspended"), None);
+}
+
+#[test]
+fn segments_arrive_on_several_connections_and_bad_ones_save_nothing() {
+    const MIB: usize = 1 << 20;
+    let devnet = Devnet::start("--operators 4 --client-delay-ms 40-40");
+    let (url, content, token) = (&devnet.cluster.nodes[0].process.url, generate_content(1, 5 * MIB + 1), Hash([1; 32]));
+    let (deal, balance) = (sign_deal(&devnet, 0, build_deal(&devnet, &content)), devnet.get_balance());
+    let send_request = |request: reqwest::blocking::RequestBuilder| match request.send().unwrap() {
+        response if response.status().is_success() => Ok(()),
+        response => Err(response.json::<ErrorBody>().unwrap().error.code),
+    };
+    let send_deal = || {
+        let request = devnet.http.post(format!("{url}{}", wire::PARALLEL_UPLOAD_PATH));
+        let resumption = encode_resumption_header(&Resumption { token, offset: 0 });
+        send_request(request.header(DEAL_HEADER, encode_deal_header(&deal)).header(RESUMPTION_HEADER, resumption))
+    };
+    let send_segments = |token, segments: &[(u64, &[u8])]| {
+        let upload = wire::encode_upload_header(&UploadOffsetRequest { deal_id: deal.deal.compute_id(), token });
+        let body = segments.iter().map(|(index, bytes)| [&index.to_le_bytes(), *bytes].concat());
+        let request = devnet.http.post(format!("{url}{}", wire::UPLOAD_SEGMENTS_PATH));
+        send_request(request.header(wire::UPLOAD_HEADER, upload).body(Vec::from_iter(body.flatten())))
+    };
+    let segments = Vec::from_iter((0..).zip(content.chunks(MIB)));
+    std::thread::scope(|scope| {
+        let upload = scope.spawn(send_deal);
+        assert_eq!(send_segments(token, &segments[..5]), Ok(()));
+        for (token, index, expected) in [
+            (Hash([2; 32]), 5, ErrorCode::Unavailable),
+            (token, 6, ErrorCode::BadRequest),
+            (token, u64::MAX, ErrorCode::BadRequest),
+            (token, 4, ErrorCode::BadRequest),
+            (token, 5, ErrorCode::DigestMismatch),
+        ] {
+            assert_eq!(send_segments(token, &[(index, &[!content[5 * MIB]])]), Err(expected), "segment {index}");
+        }
+        assert_eq!(upload.join().unwrap(), Err(ErrorCode::Unavailable));
+    });
+    std::thread::scope(|scope| {
+        let upload = scope.spawn(send_deal);
+        assert_eq!([&segments[3..], &segments[..3]].map(|segments| send_segments(token, segments)), [Ok(()); 2]);
+        assert_eq!(upload.join().unwrap(), Ok(()));
+    });
+
+    // The gateway's round trip of 80 ms gives this file three connections.
+    let large_content = generate_content(2, 13 * MIB + 7);
+    let receipts = [&content, &large_content].map(|content| devnet.save_file(content));
+    let segment_requests = (0..4).map(|index| devnet.get_counter(index, "segment_requests").unwrap());
+    assert!(segment_requests.sum::<u64>() >= 7 + 2);
+    devnet.assert_charged(balance, receipts.iter().map(|receipt| receipt["price"].as_u64().unwrap()).sum());
 }

@@ -69,7 +69,7 @@ impl SimulatedLink {
 }
 
 fn make_unmeasured_nodes(behaviors: &[&str]) -> Vec<Arc<Node>> {
-    let pools = ConnectionPools::new(Default::default(), Default::default()).unwrap();
+    let pools = ConnectionPools::new(Default::default(), Default::default());
     Vec::from_iter(behaviors.iter().map(|behavior| Node::new(None, behavior, &pools)))
 }
 
