@@ -1,6 +1,6 @@
 //! The file that holds the secret seed of an account, an operator or a treasury key.
 
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
@@ -65,8 +65,10 @@ pub fn read_key_file(path: &Path) -> Result<Keyring, KeyFileError> {
     let file = std::fs::File::open(path).map_err(to_error)?;
     let metadata = file.metadata().map_err(to_error)?;
     let mode = metadata.permissions().mode() & 0o777;
+    // A container gets a secret as a file of root that its group may read.
+    let is_mounted_secret = mode == 0o440 && metadata.uid() == 0;
     // Reading a directory fails below, with the right cause.
-    if mode & 0o077 != 0 && !metadata.is_dir() {
+    if mode & 0o077 != 0 && !is_mounted_secret && !metadata.is_dir() {
         return Err(KeyFileError::NotOwnerOnly { path: path.to_owned(), mode });
     }
     let reason = match serde_json::from_str(&zinvault_fs::read_text(file, MAX_KEY_FILE_LENGTH).map_err(to_error)?) {

@@ -132,6 +132,7 @@ fn create_node(
     let config = NodeConfig {
         genesis: layout.to_config_path(settings, layout.genesis_file()),
         key_file: layout.to_config_path(settings, key_file.clone()),
+        mark_dir: None,
         data_dir: layout.to_config_path(settings, data_dir.clone()),
         role: if index < settings.operators { Role::Operator } else { Role::Observer },
         operator_id: None,

@@ -79,6 +79,24 @@ impl Gateway {
         Ok(Self { listener, s3_api, tls_acceptor, services, _directory_lock: directory_lock })
     }
 
+    /// Checks `config` and the files that it names. It changes no file and opens no socket, so the gateway may be running.
+    pub fn check_config(config: &GatewayConfig) -> Result<(), GatewayError> {
+        let network = Network::read_genesis_file(&config.genesis)?;
+        let accounts = Accounts::read_keys(&config.accounts)?;
+        s3::Domains::new(&config.s3_domains).map_err(GatewayError::InvalidDomain)?;
+        config.tls.as_ref().map(build_acceptor).transpose()?;
+        let to_directory_error = |cause| GatewayError::DataDirectory { path: config.data_dir.clone(), cause };
+        zinvault_fs::get_parent_directory(&config.data_dir).metadata().map_err(to_directory_error)?;
+        // Nothing drives this runtime, so the client's tasks never run.
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_time()
+            .build()
+            .expect("a runtime without I/O needs no resource");
+        let _runtime_guard = runtime.enter();
+        let client = Client::start(network, &config.nodes, None)?;
+        Sites::open(&config.sites, &client, &accounts).map(drop).map_err(GatewayError::InvalidSite)
+    }
+
     /// Returns the bound address.
     pub fn local_addr(&self) -> std::io::Result<SocketAddr> {
         self.listener.local_addr()

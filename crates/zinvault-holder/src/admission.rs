@@ -217,6 +217,10 @@ impl ReservationTable {
     }
 
     /// Returns whether the deal is in transfer, or is acknowledged and not yet recorded.
+    pub fn is_empty(&self) -> bool {
+        self.reservations.is_empty()
+    }
+
     pub fn is_reserved(&self, deal_id: &DealId) -> bool {
         self.reservations.contains_key(deal_id)
     }

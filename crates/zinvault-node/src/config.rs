@@ -18,8 +18,10 @@ use zinvault_net::faults::FaultConfig;
 pub struct NodeConfig {
     /// The network's genesis file.
     pub genesis: PathBuf,
-    /// The node's secret key. The signing mark lies beside it, and both lie outside `data_dir`.
+    /// The node's secret key. It and the signing mark lie outside `data_dir`.
     pub key_file: PathBuf,
+    /// Holds the signing mark. By default that lies beside the key, whose directory must then be writable.
+    pub mark_dir: Option<PathBuf>,
     /// Holds the chain, the replicas and the file index.
     pub data_dir: PathBuf,
     #[serde(default)]
@@ -140,8 +142,17 @@ impl NodeConfig {
         let mut config: Self = read_toml_file(path)?;
         let partition_file = config.devnet.iter_mut().map(|devnet| &mut devnet.partition_file);
         resolve_paths(path, partition_file.chain([&mut config.genesis, &mut config.key_file, &mut config.data_dir]));
-        resolve_paths(path, config.chain.previous_key_file.iter_mut().chain(&mut config.chain.checkpoint));
+        resolve_paths(
+            path,
+            config.chain.previous_key_file.iter_mut().chain(&mut config.chain.checkpoint).chain(&mut config.mark_dir),
+        );
         Ok(config)
+    }
+
+    /// Returns the path of the file with `extension` that the node writes for the key at `key_path`.
+    pub(crate) fn get_key_record_path(&self, key_path: &Path, extension: &str) -> PathBuf {
+        let path = self.mark_dir.as_ref().zip(key_path.file_name()).map(|(directory, name)| directory.join(name));
+        path.as_deref().unwrap_or(key_path).with_added_extension(extension)
     }
 
     /// Returns the directory of the chain store.

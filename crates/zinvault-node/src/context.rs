@@ -38,6 +38,8 @@ pub struct NodeContext {
     pub catalog: Catalog,
     pub staging: StagingStore,
     pub metrics: Metrics,
+    /// Cancelled when the node is told to stop, which it does after its accepted uploads.
+    pub(crate) stop_request: CancellationToken,
     /// Cancelled when the node stops.
     pub shutdown: CancellationToken,
     pub(crate) disk_health: tokio::sync::watch::Sender<crate::disk_health::DiskHealth>,

@@ -25,7 +25,7 @@ struct Identity {
     key: PublicKey,
 }
 
-/// Where `data_dir` was at the last start. It is stored beside the key, so it outlasts that disk.
+/// Where `data_dir` was at the last start. It is stored beside the signing mark, so it outlasts that disk.
 #[derive(PartialEq, Eq, Serialize, Deserialize)]
 struct Location {
     data_dir: PathBuf,
@@ -55,11 +55,11 @@ fn resolve_path(path: &Path) -> PathBuf {
     })
 }
 
-/// Creates `directory` unless its disk appears to be unmounted, and locks it.
-pub(crate) fn lock_data_directory(directory: &Path, key_path: &Path) -> Result<File> {
-    let (record_path, name) = (key_path.with_added_extension("mount"), directory.display());
+/// Creates `directory` unless its disk appears to be unmounted, and locks it. `record_path` has its [`Location`].
+pub(crate) fn lock_data_directory(directory: &Path, record_path: &Path) -> Result<File> {
+    let name = directory.display();
     let recorded: Option<Location> =
-        std::fs::read(&record_path).ok().and_then(|json| serde_json::from_slice(&json).ok());
+        std::fs::read(record_path).ok().and_then(|json| serde_json::from_slice(&json).ok());
     let location = Location::find(directory).with_context(|| format!("cannot inspect data_dir {name}"))?;
     if let Some(recorded) = recorded.as_ref().filter(|_| !directory.join(IDENTITY_FILE_NAME).exists()) {
         ensure!(
@@ -81,7 +81,7 @@ pub(crate) fn lock_data_directory(directory: &Path, key_path: &Path) -> Result<F
     let lock = lock_path(directory).with_context(|| format!("cannot lock data_dir {name}"))?;
     if recorded.as_ref() != Some(&location)
         && let Ok(json) = serde_json::to_vec(&location)
-        && let Err(error) = replace_single_writer_file(&record_path, &json)
+        && let Err(error) = replace_single_writer_file(record_path, &json)
     {
         tracing::warn!(%error, path = %record_path.display(), "cannot record the mount point of data_dir");
     }
@@ -130,7 +130,7 @@ mod tests {
         let root = tempfile::tempdir().unwrap();
         let (disk, directory) = (root.path().join("disk"), root.path().join("disk/data"));
         let get_error =
-            || lock_data_directory(&directory, &root.path().join("key")).err().map(|error| format!("{error:#}"));
+            || lock_data_directory(&directory, &root.path().join("key.mount")).err().map(|error| format!("{error:#}"));
         assert!(get_error().unwrap().contains("mounted") && !disk.exists());
         fs::create_dir(&disk).unwrap();
         assert_eq!(get_error(), None, "first start");
@@ -153,7 +153,7 @@ mod tests {
         let root = temporary.path().canonicalize().unwrap();
         fs::create_dir_all(root.join("disk/other")).unwrap();
         std::os::unix::fs::symlink(root.join("disk/other"), root.join("link")).unwrap();
-        let lock = |path: &str| lock_data_directory(&root.join(path), &root.join("key"));
+        let lock = |path: &str| lock_data_directory(&root.join(path), &root.join("key.mount"));
         let spellings = ["disk/data", "disk/other/../data", "link/../data"];
         for recorded in spellings.into_iter().chain(["deleted/../disk/data"]) {
             let json = serde_json::json!({ "data_dir": root.join(recorded), "mount_point": root.join("disk") });

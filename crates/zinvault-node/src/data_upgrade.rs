@@ -21,7 +21,7 @@ use zinvault_store::chain::{ChainStore, find_certified_header, read_stopped_chai
 
 use crate::chain::{CONFLICT_FILE_NAME, build_engine_config};
 use crate::config::NodeConfig;
-use crate::keys::{get_mark_path, open_signing_mark};
+use crate::keys::{check_mark_directory, get_configured_mark_path, open_signing_mark};
 
 /// Every earlier release refuses to start while [`CONFLICT_FILE_NAME`] exists. This release ignores it with this content.
 pub(crate) const OLD_RELEASE_BLOCKER: &[u8] =
@@ -98,9 +98,9 @@ impl StoppedNode {
         crate::chain::check_no_conflict(&config)?;
         let genesis = Arc::new(zinvault_config::read_genesis(&config.genesis)?);
         let engine_config = build_engine_config(&config, &genesis, &read_key_file(&config.key_file)?)?;
-        let previous_key_path = config.chain.previous_key_file.as_deref();
-        let mark = match get_mark_path(&config.key_file).exists() {
-            true => open_signing_mark(&config.key_file, previous_key_path)?.1,
+        check_mark_directory(&config)?;
+        let mark = match get_configured_mark_path(&config, &config.key_file).exists() {
+            true => open_signing_mark(&config)?.1,
             false => None,
         };
         let stored = read_stopped_chain(&config.chain_directory(), &genesis)?;

@@ -10,10 +10,13 @@ use zinvault_store::StoreResult;
 use zinvault_store::chain::ValueFile;
 
 use crate::NodeContext;
+use crate::config::NodeConfig;
 
-/// Returns the path of the signing mark of the key at `key_path`.
+const MARK_EXTENSION: &str = "mark";
+
+/// Returns the path of the signing mark beside the key at `key_path`.
 pub fn get_mark_path(key_path: &Path) -> PathBuf {
-    key_path.with_added_extension("mark")
+    key_path.with_added_extension(MARK_EXTENSION)
 }
 
 /// Creates a key file at `path`, which must not exist, and the mark that says that this key has signed nothing.
@@ -24,14 +27,35 @@ pub fn generate_node_key(path: &Path) -> anyhow::Result<Keyring> {
     Ok(keyring)
 }
 
-/// Opens the mark of `key_path`. A key that has signed nothing yet continues from the mark of the key it replaces.
-pub(crate) fn open_signing_mark(
-    key_path: &Path,
-    previous_key_path: Option<&Path>,
-) -> StoreResult<(ValueFile<SigningMark>, Option<SigningMark>)> {
-    let (file, mark) = ValueFile::open(&get_mark_path(key_path))?;
-    match previous_key_path {
-        Some(path) if mark == Some(SigningMark::default()) => Ok((file, ValueFile::open(&get_mark_path(path))?.1)),
+/// Returns the path of the signing mark that the node uses for `key_path`.
+pub(crate) fn get_configured_mark_path(config: &NodeConfig, key_path: &Path) -> PathBuf {
+    config.get_key_record_path(key_path, MARK_EXTENSION)
+}
+
+/// Fails if `mark_dir` is not mounted, or lacks a mark that still lies beside its key.
+///
+/// Such a mark is not copied: on a read-only mount it stays old, and would be copied again after the loss of `mark_dir`.
+pub(crate) fn check_mark_directory(config: &NodeConfig) -> anyhow::Result<()> {
+    let Some(directory) = &config.mark_dir else { return Ok(()) };
+    anyhow::ensure!(directory.is_dir(), "mark_dir {} is not a directory", directory.display());
+    for key_path in config.chain.previous_key_file.iter().chain([&config.key_file]) {
+        let old_path = get_mark_path(key_path);
+        anyhow::ensure!(
+            !old_path.exists() || get_configured_mark_path(config, key_path).exists(),
+            "mark_dir {} has no signing mark; move {} there if that is the current one, and otherwise delete it",
+            directory.display(),
+            old_path.display()
+        );
+    }
+    Ok(())
+}
+
+/// Opens the mark of `key_file`. A key that has signed nothing yet continues from the mark of the key it replaces.
+pub(crate) fn open_signing_mark(config: &NodeConfig) -> StoreResult<(ValueFile<SigningMark>, Option<SigningMark>)> {
+    let open_mark = |key_path| ValueFile::open(&get_configured_mark_path(config, key_path));
+    let (file, mark) = open_mark(&config.key_file)?;
+    match &config.chain.previous_key_file {
+        Some(path) if mark == Some(SigningMark::default()) => Ok((file, open_mark(path)?.1)),
         _ => Ok((file, mark)),
     }
 }

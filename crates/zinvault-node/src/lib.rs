@@ -12,6 +12,7 @@ mod data_directory;
 pub mod data_upgrade;
 mod disk_health;
 pub mod emulated_slowness;
+mod handover;
 mod holder_driver;
 mod holder_handle;
 mod http;

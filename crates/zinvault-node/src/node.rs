@@ -20,6 +20,7 @@ use crate::catalog::Catalog;
 use crate::config::{NodeConfig, Role};
 use crate::data_directory::{lock_data_directory, open_own_replicas};
 use crate::http::serve_http;
+use crate::keys::check_mark_directory;
 use crate::metrics::Metrics;
 use crate::tasks::Supervisor;
 use crate::{NodeContext, chain, services};
@@ -38,7 +39,9 @@ impl Node {
         let network_id = genesis.compute_network_id();
         let keyring = read_key_file(&config.key_file)?;
         crate::data_upgrade::check_stored_version(&mut config, &genesis)?;
-        let locks = [lock_data_directory(&config.data_dir, &config.key_file)?, lock_key_file(&config.key_file)?];
+        check_mark_directory(&config)?;
+        let mount_record_path = config.get_key_record_path(&config.key_file, "mount");
+        let locks = [lock_data_directory(&config.data_dir, &mount_record_path)?, lock_key_file(&config.key_file)?];
         let listener = bind_listener(config.http_listen)
             .with_context(|| format!("cannot listen for HTTP on {}", config.http_listen))?;
         let (network, network_service) = Network::start(build_network_config(&config, &genesis, network_id), &keyring)?;
@@ -81,6 +84,7 @@ impl Node {
             missed_orders: Default::default(),
             stall_probe: Default::default(),
             old_chain: Default::default(),
+            stop_request: Default::default(),
             supervisor: Supervisor::new(shutdown.clone()),
         });
         let http_address = listener.local_addr()?;
@@ -100,15 +104,31 @@ impl Node {
         Ok(node)
     }
 
+    /// Checks `config` and the files that it names. It changes no file and opens no socket, so the node may be running.
+    pub fn check_config(mut config: NodeConfig) -> Result<()> {
+        let genesis = Arc::new(zinvault_config::read_genesis(&config.genesis)?);
+        chain::build_engine_config(&config, &genesis, &read_key_file(&config.key_file)?)?;
+        let parent = zinvault_fs::get_parent_directory(&config.data_dir);
+        anyhow::ensure!(
+            parent.is_dir(),
+            "the parent directory of data_dir {} does not exist",
+            config.data_dir.display()
+        );
+        crate::data_upgrade::check_stored_version(&mut config, &genesis)?;
+        check_mark_directory(&config)?;
+        chain::check_no_conflict(&config)
+    }
+
     /// Returns what the services share.
     pub fn context(&self) -> &Arc<NodeContext> {
         &self.context
     }
 
-    /// Runs until `stop` completes or a service fails, and then waits for every service to end.
+    /// Runs until a service fails, or until `stop` has completed and the accepted uploads are saved, and then waits for every service to end.
     pub async fn run_until(&self, stop: impl Future<Output = ()>) -> Result<()> {
         self.context.shutdown.run_until_cancelled(stop).await;
-        self.context.shutdown.cancel();
+        self.context.stop_request.cancel();
+        self.context.shutdown.cancelled().await;
         self.context.supervisor.join_services().await?;
         tracing::info!("node stopped");
         Ok(())

@@ -6,6 +6,7 @@ use axum::Router;
 use futures::FutureExt;
 
 use crate::NodeContext;
+use crate::handover::stop_after_uploads;
 
 /// Starts every service other than the chain, and returns all HTTP routes.
 pub(crate) fn start_services(context: &Arc<NodeContext>) -> anyhow::Result<Router> {
@@ -18,9 +19,11 @@ pub(crate) fn start_services(context: &Arc<NodeContext>) -> anyhow::Result<Route
     crate::withholding::spawn_services(context);
     let router = router.merge(crate::query::build_router(context));
     let Some(operator_id) = context.operator_id else {
+        context.spawn_service("handover", stop_after_uploads(context.clone(), None));
         return Ok(router.merge(crate::ingest::build_observer_router()));
     };
     let holder = crate::holder_driver::create_holder(context, operator_id);
+    context.spawn_service("handover", stop_after_uploads(context.clone(), Some(holder.clone())));
     let sealer = crate::sealer::start(context, operator_id, &holder)?;
     let (ingest, upload_router) = crate::ingest::start(context, holder.clone(), sealer.clone());
     crate::holder_driver::spawn(context, holder.clone(), ingest, sealer, crate::audit::start(context, &holder));

@@ -14,6 +14,11 @@ pub struct Output {
 }
 
 impl Output {
+    /// Prints the result of `--check`.
+    pub fn print_valid_config(self, path: &std::path::Path) -> anyhow::Result<()> {
+        self.print_result(&serde_json::json!({"valid": true}), format_args!("{} is valid.", path.display()))
+    }
+
     /// Selects JSON lines or text.
     pub fn new(is_json: bool) -> Self {
         Self { is_json }

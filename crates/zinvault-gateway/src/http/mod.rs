@@ -88,6 +88,8 @@ pub(crate) fn build_router(services: Arc<Services>) -> Router {
         .route("/v1/account", get(status::get_account))
         .route("/v1/prices", get(status::get_prices))
         .route("/v1/status", get(status::get_gateway_status))
+        .route("/healthz", get("ok\n"))
+        .route("/readyz", get(async |services| status::get_gateway_status(services).await.map(|_| "ok\n")))
         .route("/v1/network", get(status::get_network_activity))
         .route("/v1/proofs/{chain_hash}", get(proofs::get_proof))
         .route("/v1/receipts/verify", post(verify::verify_receipt))

@@ -180,6 +180,17 @@ impl Ingest<'_> {
         self.state.reservations.reserve_deal(self.context, deal, requested_id, true)
     }
 
+    /// Refuses every further deal of clients and of entry holders, before the node stops.
+    pub fn refuse_new_deals(&mut self) {
+        self.state.reservations.is_stopping = true;
+    }
+
+    /// Returns whether a deal is being received, or is acknowledged and not recorded.
+    pub fn has_reservations(&mut self) -> bool {
+        self.update_for_tip();
+        !self.state.reservations.table.is_empty()
+    }
+
     /// Returns the answer to a co-holder's probe.
     pub fn measure_condition(&self) -> HolderCondition {
         HolderCondition::measure(self.context)

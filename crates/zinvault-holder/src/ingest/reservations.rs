@@ -24,6 +24,8 @@ pub(super) struct Reservations {
     pub table: ReservationTable,
     /// The files that this operator has taken without an offer.
     early_table: ReservationTable,
+    /// Whether the node is about to stop, and takes no new deal.
+    pub is_stopping: bool,
 }
 
 impl Reservations {
@@ -60,6 +62,9 @@ impl Reservations {
         volume_id: Option<VolumeId>,
         is_entry_holder: bool,
     ) -> Result<DealId, WireError> {
+        if self.is_stopping {
+            return Err(WireError::new(ErrorCode::NoWritableVolume, "the node is stopping"));
+        }
         let (price, balance, capacity) = self.find_limits(context, deal, volume_id, is_entry_holder)?;
         self.table.reserve_deal(deal, price, balance, &capacity).map_err(convert_admission_error)
     }

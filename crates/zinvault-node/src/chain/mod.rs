@@ -62,7 +62,7 @@ pub(crate) fn restore_chain(
     stored_chain: StoredChain,
 ) -> Result<(ChainHandle, RestoredChain)> {
     check_no_conflict(config)?;
-    let (mark_file, mark) = open_signing_mark(&config.key_file, config.chain.previous_key_file.as_deref())?;
+    let (mark_file, mark) = open_signing_mark(config)?;
     let engine_config = build_engine_config(config, genesis, keyring)?;
     let clock = EngineClock::start();
     let engine = Engine::new(clock.read_ms(), engine_config, RealBackend, stored_chain, mark).map_err(|error| {

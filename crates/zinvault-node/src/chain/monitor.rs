@@ -9,6 +9,9 @@ use zinvault_ledger::state::State;
 use crate::NodeContext;
 use crate::metrics::Histogram;
 
+/// The least time between two log lines about the height.
+const SUMMARY_INTERVAL: std::time::Duration = std::time::Duration::from_secs(60);
+
 pub(super) async fn report_progress(context: Arc<NodeContext>) -> anyhow::Result<()> {
     let metrics = &context.metrics;
     let synced = metrics.register_gauge("synced", "1 if the node has caught up with its peers");
@@ -32,6 +35,7 @@ pub(super) async fn report_progress(context: Arc<NodeContext>) -> anyhow::Result
         "release_outdated",
         "1 if a third of the weight is ready for a version that this release lacks",
     );
+    let mut last_summary_time = tokio::time::Instant::now();
     let mut views = context.chain.subscribe();
     let mut previous = views.borrow_and_update().clone();
     loop {
@@ -52,13 +56,18 @@ pub(super) async fn report_progress(context: Arc<NodeContext>) -> anyhow::Result
             reorg_count.inc();
             reorg_depths.observe(reorg_depth as f64);
             last_reorg_height.set(old_tip.height as i64);
-            tracing::info!(old_height = old_tip.height, new_height = view.tip.block.height, "reorganized the chain");
+            tracing::debug!(old_height = old_tip.height, new_height = view.tip.block.height, "reorganized the chain");
         } else if view.tip.block.height == old_tip.height + 1 && old_tip.height > 0 {
             let interval_ms = view.tip.state.timestamp_ms().saturating_sub(previous.tip.state.timestamp_ms());
             block_interval.observe(interval_ms as f64 / 1000.0);
         }
         protocol_version.set(view.finalized.state.protocol_version().into());
         release_outdated.set(view.upgrade.is_some_and(|upgrade| upgrade.is_release_outdated()).into());
+        if last_summary_time.elapsed() >= SUMMARY_INTERVAL {
+            last_summary_time = tokio::time::Instant::now();
+            let (height, finalized_height) = (tip_height.get(), finalized_height.get());
+            tracing::info!(height, finalized_height, reorg_count = reorg_count.get(), "following the chain");
+        }
         log_changes(&previous, &view);
         log_upgrade(&previous, &view);
         previous = view;
@@ -127,7 +136,7 @@ fn log_changes(previous: &ChainView, view: &ChainView) {
     if view.is_synced() && view.tip.block != previous.tip.block {
         let batch_count = view.recent_blocks.last().map(|block| block.batches.len());
         let (hash, witness_rank) = (view.tip.block.hash, view.witness_rank);
-        tracing::info!(height, finalized_height, batch_count, witness_rank, %hash, "new tip");
+        tracing::debug!(height, finalized_height, batch_count, witness_rank, %hash, "new tip");
     }
 }
 

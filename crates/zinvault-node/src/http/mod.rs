@@ -53,6 +53,8 @@ pub(crate) fn build_router(context: &Arc<NodeContext>) -> Router {
     let network_metrics = Arc::new(status::NetworkMetrics::register(&context.metrics));
     Router::new()
         .route(STATUS_PATH, get(status::get_status))
+        .route("/healthz", get("ok\n"))
+        .route("/readyz", get(status::get_readiness))
         .route("/v1/blocks/{height}", get(blocks::get_block))
         .route("/metrics", get(move |context| status::get_metrics(context, network_metrics)))
         .route_request(submit_record)

@@ -18,6 +18,7 @@ use crate::NodeContext;
 use crate::chain::{ChainView, list_restart_child_heights};
 use crate::disk_health::DiskHealth;
 use crate::metrics::{Counter, Gauge, Metrics};
+use zinvault_wire::{ErrorCode, WireError};
 
 #[derive(Serialize)]
 pub(super) struct NodeStatus {
@@ -65,6 +66,19 @@ fn list_restart_set_hashes(context: &NodeContext, view: &ChainView) -> Vec<Optio
         None => Some(context.chain_store.read_header(height).ok()??.header.voter_set_hash),
     };
     list_restart_child_heights(context).range(..=view.finalized.block.height).map(read_set_hash).collect()
+}
+
+/// Succeeds while the node is synced, has no fault of its own and is not stopping.
+pub(super) async fn get_readiness(State(context): State<Arc<NodeContext>>) -> Result<&'static str, WireError> {
+    let view = context.require_synced()?;
+    let reason = if context.stop_request.is_cancelled() {
+        "is stopping"
+    } else if context.is_healthy(&view) {
+        return Ok("ok\n");
+    } else {
+        "has a fault; see /v1/status"
+    };
+    Err(WireError::new(ErrorCode::Unavailable, format!("the node {reason}")))
 }
 
 pub(super) async fn get_status(State(context): State<Arc<NodeContext>>) -> Json<NodeStatus> {

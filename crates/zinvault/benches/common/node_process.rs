@@ -48,6 +48,7 @@ impl NodeProcess {
         let config = NodeConfig {
             genesis: directory.join("genesis.json"),
             key_file: directory.join(name).with_extension("key"),
+            mark_dir: None,
             data_dir: directory.join(name),
             role,
             operator_id: None,

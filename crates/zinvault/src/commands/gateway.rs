@@ -14,11 +14,18 @@ pub struct Arguments {
     /// The gateway's TOML configuration file.
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
+    /// Check the configuration and the files that it names, and exit. The gateway may be running.
+    #[arg(long)]
+    check: bool,
 }
 
 /// Serves until SIGINT or SIGTERM.
 pub fn run(arguments: Arguments, output: Output) -> Result<()> {
     let config = GatewayConfig::read_file(&arguments.config)?;
+    if arguments.check {
+        Gateway::check_config(&config)?;
+        return output.print_valid_config(&arguments.config);
+    }
     run_async(async {
         let shutdown = listen_for_shutdown()?;
         let gateway = Gateway::start(&config).await?;

@@ -38,7 +38,7 @@ impl Command {
             Self::Bench(arguments) => bench::run(arguments, output),
             Self::BenchReads(arguments) => bench::run_reads(arguments, output),
             Self::Gateway(arguments) => gateway::run(arguments, output),
-            Self::Node(arguments) => node::run(arguments),
+            Self::Node(arguments) => node::run(arguments, output),
         }
     }
 }

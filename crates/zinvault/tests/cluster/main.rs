@@ -35,6 +35,7 @@ mod records_office;
 mod repair;
 mod restart;
 mod round_trip;
+mod service_manager;
 mod sites;
 mod slow_uplink;
 mod standbys;
