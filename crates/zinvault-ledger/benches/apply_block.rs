@@ -56,6 +56,7 @@ fn build_deal_batch(state: &State, genesis: &Genesis, volume: &Volume, deal_coun
     };
     let acknowledgements = volume.holder_ids().map(|operator_id| Acknowledgement {
         clock_ms: Some(0),
+        presealed_root: None,
         operator_id,
         accepted_bitmap: vec![u8::MAX; deal_count.div_ceil(8)],
         signer: omit_operator_signature(state, &operator_id),

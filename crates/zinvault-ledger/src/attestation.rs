@@ -19,7 +19,7 @@ const MAX_UNATTESTED_VERSIONS: usize = 24;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, Serialize)]
 pub struct Attestation {
     pub volume_id: VolumeId,
-    /// See [`ReplicaVersion::compute_id`].
+    /// See [`ReplicaVersion::compute_id`], or for a preseal [`crate::volume::Append::compute_preseal_id`].
     pub version_id: Hash,
 }
 

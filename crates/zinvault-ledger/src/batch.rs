@@ -20,6 +20,8 @@ use crate::withholding::WithholdingBatch;
 pub const MAX_BATCH_LENGTH: usize = 1 << 20;
 /// The most deals, seal records or attestations in one batch.
 pub const MAX_BATCH_RECORDS: usize = 4_096;
+/// The most seal records of one volume in one batch.
+pub const MAX_VOLUME_RECORDS: usize = 8;
 /// The most positions that a demand names.
 pub const MAX_DEMAND_POSITIONS: usize = 32;
 /// The most operators of which one record requests a heartbeat.
@@ -31,6 +33,7 @@ pub const MAX_TEXT_LENGTH: usize = 256;
 
 /// Records that are gossiped together and that a block names by one hash.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[allow(clippy::large_enum_variant, reason = "a batch is stored behind an `Arc`")]
 pub enum Batch {
     Deals(DealBatch),
     Seals(Signed<SealBatch>),
@@ -53,6 +56,10 @@ impl Batch {
                 let holders = batch.acknowledgements.each_ref().map(|ack| (ack.operator_id, &ack.accepted_bitmap));
                 let content = (DealBatch::hash_deals(batch.volume_id, &batch.deals), holders);
                 match batch.compute_median_clock_ms() {
+                    clock_ms if batch.has_presealed_roots() => {
+                        let roots = batch.acknowledgements.each_ref().map(|ack| ack.presealed_root);
+                        hash_value("presealed-deals-leaf", &(content, clock_ms, roots))
+                    }
                     Some(clock_ms) => hash_value("timed-deals-leaf", &(content, clock_ms)),
                     None => hash_value("deals-leaf", &content),
                 }
@@ -179,7 +186,10 @@ fn validate_seal_batch(batch: &SealBatch) -> Result<(), FormatError> {
             FormatError::SealOutsidePrefix { sealed_chunk_count, chunk_count }
         );
     }
-    check_distinct("records", batch.records.iter().map(|record| record.volume_id))
+    batch
+        .list_record_runs()
+        .try_for_each(|run| check_length("records of one volume", run.len(), 1, MAX_VOLUME_RECORDS))?;
+    check_distinct("records", batch.list_record_runs().map(|run| run[0].volume_id))
 }
 
 fn validate_demand(demand: &AuditDemand) -> Result<(), FormatError> {

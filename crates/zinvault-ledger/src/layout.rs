@@ -280,6 +280,7 @@ define_layouts! {
             standby_grace_count: 0,
             has_extra_standby: false,
             standby_replicas: Vec::new(),
+            saved_seals: Vec::new(),
             group_saved_proofs: Vec::new(),
         }
         version4 adds {
@@ -287,6 +288,7 @@ define_layouts! {
             group_saved_proofs
         }
         version5 adds {
+            saved_seals,
         } within { appends, replicas }
     }
 
@@ -302,7 +304,9 @@ define_layouts! {
         }
         lacks {
             log_locations: BTreeMap::new(),
+            preseals: Vec::new(),
         }
+        version5 adds { preseals }
     }
 
     Replica {
@@ -374,6 +378,8 @@ define_unchanged! {
     crate::declaration::Placement,
     crate::transition::Moves,
     crate::parameters::Parameters,
+    crate::preseal::Preseal,
+    crate::saved::RecordedSeal,
     crate::proposal::Proposal,
     crate::state::Clock,
     crate::state::DeferredWork,

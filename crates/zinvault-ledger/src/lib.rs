@@ -30,6 +30,7 @@ pub mod pace;
 mod parallel;
 pub mod parameters;
 pub mod parity;
+pub mod preseal;
 pub mod proposal;
 mod random;
 pub mod records;

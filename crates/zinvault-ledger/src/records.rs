@@ -94,6 +94,8 @@ pub struct Acknowledgement {
     pub accepted_bitmap: Vec<u8>,
     /// The holder's Unix time, which limits how far a block can backdate the deals. `None` in version 1.
     pub clock_ms: Option<u64>,
+    /// The Merkle root over the leaves of the accepted files, if the holder has sealed them. See [`crate::preseal`].
+    pub presealed_root: Option<Hash>,
     pub signer: KeyedSignature,
 }
 
@@ -107,9 +109,12 @@ impl Acknowledgement {
         accepted: &[bool],
         unix_ms: u64,
     ) -> Self {
-        let unsigned = Self::new_unsigned(tip, operator_id, accepted, unix_ms);
-        let digest = unsigned.to_check(tip.network_id(), deals_hash).digest;
-        Self { signer: KeyedSignature::new(keyring, &digest), ..unsigned }
+        Self::new_unsigned(tip, operator_id, accepted, unix_ms).sign(tip.network_id(), keyring, deals_hash)
+    }
+
+    /// Replaces the signature.
+    pub fn sign(self, network_id: &NetworkId, keyring: &Keyring, deals_hash: &Hash) -> Self {
+        Self { signer: KeyedSignature::new(keyring, &self.to_check(network_id, deals_hash).digest), ..self }
     }
 
     /// Builds what [`Self::new`] signs.
@@ -117,7 +122,7 @@ impl Acknowledgement {
         let pack_byte = |bits: &[bool]| bits.iter().rev().fold(0, |byte, &bit| byte << 1 | u8::from(bit));
         let accepted_bitmap = accepted.chunks(8).map(pack_byte).collect();
         let clock_ms = (tip.protocol_version() > 1).then_some(unix_ms);
-        Self { operator_id, accepted_bitmap, clock_ms, signer: KeyedSignature::default() }
+        Self { operator_id, accepted_bitmap, clock_ms, presealed_root: None, signer: KeyedSignature::default() }
     }
 
     /// Returns whether the holder accepts the deal at `deal_index`.
@@ -128,9 +133,12 @@ impl Acknowledgement {
     /// Returns the check of the holder's signature.
     pub fn to_check(&self, network_id: &NetworkId, deals_hash: &Hash) -> SignatureCheck {
         let content = (deals_hash, &self.operator_id, &self.accepted_bitmap);
-        self.signer.to_check(match self.clock_ms {
-            Some(clock_ms) => SigningDigest::new("timed-acknowledgement", network_id, &(content, clock_ms)),
-            None => SigningDigest::new("acknowledgement", network_id, &content),
+        self.signer.to_check(match (self.clock_ms, self.presealed_root) {
+            (clock_ms, Some(root)) => {
+                SigningDigest::new("presealed-acknowledgement", network_id, &(content, clock_ms, root))
+            }
+            (Some(clock_ms), None) => SigningDigest::new("timed-acknowledgement", network_id, &(content, clock_ms)),
+            (None, None) => SigningDigest::new("acknowledgement", network_id, &content),
         })
     }
 }
@@ -166,6 +174,11 @@ impl DealBatch {
         clocks_ms[REPLICA_COUNT / 2]
     }
 
+    /// Returns whether some holder has sealed the files already.
+    pub(crate) fn has_presealed_roots(&self) -> bool {
+        self.acknowledgements.iter().any(|holder| holder.presealed_root.is_some())
+    }
+
     /// Lists the deals that all three holders accept.
     pub fn list_acknowledged_deals(&self) -> impl Iterator<Item = &KeyedDeal> {
         let is_acknowledged = |index| self.acknowledgements.iter().all(|holder| holder.is_accepted(index));
@@ -196,15 +209,25 @@ impl SealRecord {
     }
 }
 
-/// One operator's seal records, at most one per volume, and its attestations. A block skips those that do not apply.
+/// One operator's seal records and attestations. A block skips those that do not apply.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct SealBatch {
     pub operator_id: OperatorId,
     /// A recent challenge, normally `State::latest_challenge`. The batch is valid only on chains that have it.
     pub challenge: Hash,
+    /// Those of one volume are adjacent, and increase in length. Before version 5, a volume has at most one.
     pub records: Vec<SealRecord>,
     /// In increasing order. Empty in version 1.
     pub attestations: Vec<Attestation>,
+}
+
+impl SealBatch {
+    /// Divides the records into runs of one volume and of increasing length.
+    pub(crate) fn list_record_runs(&self) -> impl Iterator<Item = &[SealRecord]> {
+        self.records.chunk_by(|left, right| {
+            left.volume_id == right.volume_id && left.sealed_chunk_count < right.sealed_chunk_count
+        })
+    }
 }
 
 impl Signable for SealBatch {

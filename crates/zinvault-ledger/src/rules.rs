@@ -74,6 +74,8 @@ define_rules! {
     // Receipts
     /// The earlier attested records that a copy keeps, so that a receipt names the first one that covers its file.
     pub(crate) max_superseded_records: usize = 0 => 24;
+    /// Whether acknowledgements may carry [`crate::preseal`] roots, and a batch several records of one volume.
+    pub has_preseals: bool = false, version5 = true;
     /// Whether one holder's clock can dispute a deal's time. Otherwise no released deal keeps its time across a stall.
     pub(crate) has_time_disputes: bool = false => false => true;
 

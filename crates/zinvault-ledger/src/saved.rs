@@ -13,9 +13,10 @@ use crate::light::VerifiedChain;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct RecordedSeal {
     pub operator_id: OperatorId,
+    /// The root of a seal record, or that over the previous seal's root and those of a [`crate::preseal::Preseal`].
     pub replica_root: Hash,
     pub sealed_chunk_count: u64,
-    /// The height of the block that holds the seal record.
+    /// The height of the block that holds the seal record, or the last of those roots.
     pub height: Height,
 }
 

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use crate::batch::Batch;
+use crate::parameters::Parameters;
 use crate::state::State;
 use crate::version2::records::is_among_variants;
 
@@ -12,8 +13,19 @@ impl State {
         state.globals.protocol_version = 5;
         state.globals.parameters = Arc::new(self.parameters().to_version(5));
         state.globals.deferred_work.unresponsive_ids = Arc::new(self.list_unresponsive_holder_ids().collect());
+        state.migrate_upload_ticket_limit();
         state.rebuild_derived_data();
         state
+    }
+
+    /// With the earlier default, a holder seals nearly every chunk after its block, and so cannot seal on arrival.
+    fn migrate_upload_ticket_limit(&mut self) {
+        const EARLIER_DEFAULT: u64 = 8_192;
+
+        let limit = &mut Arc::make_mut(&mut self.globals.parameters).upload_ticket_limit;
+        if *limit >= EARLIER_DEFAULT {
+            *limit = Parameters::production().upload_ticket_limit;
+        }
     }
 }
 
@@ -21,6 +33,8 @@ impl Batch {
     /// Returns whether a release of version 4 can decode the batch. Later variants follow the counted ones.
     pub(crate) fn has_version4_encoding(&self) -> bool {
         match self {
+            Self::Deals(batch) => !batch.has_presealed_roots(),
+            Self::Seals(signed) => signed.body.list_record_runs().all(|run| run.len() == 1),
             Self::Operator(signed) => is_among_variants(&signed.body.action, 14),
             Self::Account(signed) => is_among_variants(&signed.body.action, 13),
             _ => is_among_variants(self, 6),

@@ -12,6 +12,7 @@ use crate::error::BatchError;
 use crate::ids::{AccountId, CHUNK_BYTES, Credits, DealId, Height, OperatorId, REPLICA_COUNT, Tick, VolumeId};
 use crate::parameters::Parameters;
 use crate::parity::VolumeParity;
+use crate::preseal::Preseal;
 pub use crate::replica::{Replica, ReplicaStatus, SuspensionReason};
 use crate::salvage::SalvagedCopy;
 use crate::saved::RecordedSeal;
@@ -48,6 +49,9 @@ pub struct Append {
     pub seals: Option<[RecordedSeal; REPLICA_COUNT]>,
     /// For each of `seals`, whether a demand has replaced it by the version that the holder must prove.
     pub is_demanded: [bool; REPLICA_COUNT],
+    /// At most one for each holder.
+    #[borsh(skip)]
+    pub preseals: Vec<Preseal>,
 }
 
 /// The block at which a volume's attested chunks last grew fast enough, with its ledger time and their number.
@@ -110,6 +114,9 @@ pub struct Volume {
     /// The ledger time before which the volume is not removed, whatever the timestamps are. `None` once it has passed.
     #[borsh(skip)]
     pub min_removal_ms: Option<u64>,
+    /// While further deals wait: the seals that the last `Saved` has named, which their preseals extend.
+    #[borsh(skip)]
+    pub saved_seals: Vec<RecordedSeal>,
     /// After a late upload: the `Saved` proof of each earlier prefix that a current or pending parity group encodes.
     #[borsh(skip)]
     pub group_saved_proofs: Vec<Arc<crate::saved::SavedProof>>,
@@ -144,6 +151,7 @@ impl Volume {
             standby_grace_count: 0,
             has_extra_standby: false,
             standby_replicas: Vec::new(),
+            saved_seals: Vec::new(),
             group_saved_proofs: Vec::new(),
         }
     }
@@ -168,6 +176,7 @@ impl Volume {
                 first_recorded_ms: 0,
                 seals: None,
                 is_demanded: [false; REPLICA_COUNT],
+                preseals: Vec::new(),
             });
             if state.protocol_version() > 1 {
                 // Without catalog logs, a signed deal may have any `sequence`.
@@ -197,6 +206,7 @@ impl Volume {
             self.accumulator.clone_from(&first.previous_accumulator);
             self.prefix = self.appends.last().map_or(self.saved_prefix, |last| last.prefix);
             self.is_truncated = true;
+            self.saved_seals.clear();
         }
         removed
     }

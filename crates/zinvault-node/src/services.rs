@@ -26,6 +26,7 @@ pub(crate) fn start_services(context: &Arc<NodeContext>) -> anyhow::Result<Route
     context.spawn_service("handover", stop_after_uploads(context.clone(), Some(holder.clone())));
     let sealer = crate::sealer::start(context, operator_id, &holder)?;
     let (ingest, upload_router) = crate::ingest::start(context, holder.clone(), sealer.clone());
-    crate::holder_driver::spawn(context, holder.clone(), ingest, sealer, crate::audit::start(context, &holder));
+    let auditor = crate::audit::start(context, &holder, &sealer);
+    crate::holder_driver::spawn(context, holder, ingest, sealer, auditor);
     Ok(router.merge(upload_router))
 }

@@ -91,6 +91,14 @@ fn omitted_chunks_reach_no_receipt() {
 }
 
 #[test]
+fn made_up_presealed_roots_shorten_no_confirmation() {
+    let (strategies, blocks) = (vec![HolderStrategy::FakePreseals], Some(6));
+    let options = ScenarioOptions { nodes: Some(10), blocks, strategies, ..ScenarioOptions::default() };
+    let report = run_seeds(Scenario::DishonestHolders, 0..1, &options, |_| ());
+    assert!(report.violations == 0 && report.extra_figures["mean_blocks_to_seal"] > 0.0, "{report:#?}");
+}
+
+#[test]
 fn uploads_are_saved_although_a_quarter_never_attests_or_acknowledges() {
     for strategy in [HolderStrategy::NeverAttest, HolderStrategy::NeverAcknowledge] {
         let options = ScenarioOptions { strategies: vec![strategy], ..ScenarioOptions::default() };

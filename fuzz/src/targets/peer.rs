@@ -6,9 +6,11 @@
 
 use bytes::Bytes;
 use futures::executor::block_on;
+use zinvault_holder::attestation::PresealPath;
 use zinvault_ledger::batch::Batch;
 use zinvault_ledger::crypto::PublicKey;
 use zinvault_ledger::history::OutcomePosition;
+use zinvault_ledger::records::Acknowledgement;
 use zinvault_seal::Hash;
 
 use self::control::{ControlMessage, DataOffer, Heartbeat};
@@ -18,6 +20,8 @@ use super::verify::{build_receipt_proofs, prove_outcomes};
 use super::{Case, build_borsh_case};
 use crate::fixture::{CONTENT, FIXTURE};
 
+#[path = "../../../crates/zinvault-node/src/audit/messages.rs"]
+mod attestation;
 #[path = "../../../crates/zinvault-node/src/chain/messages.rs"]
 mod backfill;
 #[path = "../../../crates/zinvault-net/src/link/control_message.rs"]
@@ -92,8 +96,17 @@ fn list_ingest_cases() -> Vec<Case> {
         build_borsh_case([request]),
         build_borsh_case([
             ingest::AcknowledgeResponse::Acknowledged(batch.acknowledgements[0].clone()),
+            ingest::AcknowledgeResponse::Acknowledged(Acknowledgement {
+                presealed_root: Some(HASH),
+                ..batch.acknowledgements[0].clone()
+            }),
             ingest::AcknowledgeResponse::Refused { is_busy: true, reason: "busy".into() },
         ]),
+        build_borsh_case([attestation::AttestationRequest::ProvePresealed {
+            request: zinvault_wire::ChunkProofRequest { volume_id: 0, version: Default::default(), positions: vec![0] },
+            roots: vec![HASH],
+        }]),
+        build_borsh_case([vec![Some(PresealPath { leaf_index: 0, leaf_count: 2, siblings: vec![HASH] }), None]]),
         build_borsh_case::<ingest::RangeRequest>([]),
         build_borsh_case::<ingest::RelayRequest>([]),
         build_borsh_case(

@@ -1,6 +1,8 @@
 //! Decides which versions of co-holders' replicas to check, and which attestations the ledger still lacks.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
@@ -10,10 +12,11 @@ use zinvault_ledger::codec::hash_value;
 use zinvault_ledger::ids::{Height, OperatorId, VolumeId};
 use zinvault_ledger::records::{BadChunkReport, OperatorAction};
 use zinvault_ledger::state::State;
-use zinvault_ledger::volume::{Replica, Volume};
+use zinvault_ledger::volume::{Append, Replica, Volume};
+use zinvault_seal::Hash;
 
-use super::SealBatcher;
 use super::samples::{MAX_ATTESTATION_POSITIONS, sample_new_chunks, sample_older_chunks};
+use super::{PresealCheck, SealBatcher};
 use crate::Action;
 use crate::audit::{CheckFailure, SpotCheck, SpotCheckKind};
 use crate::context::Context;
@@ -61,6 +64,10 @@ struct Candidate {
     timeout_count: u32,
     /// A fraud proof, which applies once the version is recorded.
     report: Option<Box<BadChunkReport>>,
+    /// The preseals within the range of the first plan that no answer has refuted, until they are attested.
+    preseals: Vec<PresealCheck>,
+    /// The ids of all preseals within that range. No other candidate checks them, so a false one has one chance.
+    preseal_ids: Vec<Hash>,
 }
 
 impl Candidate {
@@ -103,6 +110,21 @@ fn find_replica<'a>(state: &'a State, own_id: &OperatorId, key: ReplicaKey) -> O
 
 fn is_recorded(replica: &Replica, version: &ReplicaVersion) -> bool {
     replica.unattested().iter().any(|record| record.version == *version)
+}
+
+fn is_sampled(preseal: &PresealCheck, positions: &[u64]) -> bool {
+    positions.iter().any(|position| preseal.positions.contains(position))
+}
+
+/// Lists the preseals of `replica` that lie within `positions`.
+fn list_preseals(volume: &Volume, replica: &Replica, positions: Range<u64>) -> impl Iterator<Item = PresealCheck> {
+    let is_within =
+        move |it: &&Arc<Append>| positions.start <= it.first_chunk && it.prefix.chunk_count <= positions.end;
+    volume.appends.iter().filter(is_within).filter_map(|append| {
+        let preseal = append.find_preseal(&replica.operator_id)?;
+        let (id, roots) = (append.compute_preseal_id(preseal), preseal.roots.clone());
+        Some(PresealCheck { id, positions: append.positions(), roots })
+    })
 }
 
 /// Returns whether an attestation of `version` can count. That of an unfinished repair would serve nothing.
@@ -154,6 +176,8 @@ impl Attester {
                 failure_count: 0,
                 timeout_count: 0,
                 report: None,
+                preseals: Vec::new(),
+                preseal_ids: Vec::new(),
             });
         }
     }
@@ -163,6 +187,7 @@ impl Attester {
         let mut candidates = self.candidates.get_mut(&(volume_id, holder_id)).into_iter().flatten();
         let Some(candidate) = candidates.find(|candidate| candidate.version == version) else { return };
         let Err(CheckFailure { cause, report }) = result else {
+            candidate.preseals.retain(|it| !is_sampled(it, &check.positions) || check.preseals.contains(it));
             return candidate.record_passed_request();
         };
         if matches!(candidate.status, CheckStatus::Running { timeout_ms } if timeout_ms <= context.now_ms)
@@ -189,6 +214,13 @@ impl Attester {
         self.candidates.retain(|&key, candidates| {
             let Some((volume, replica)) = find_replica(state, &own_id, key) else { return false };
             let is_needed = |candidate: &Candidate| needs_attestation(volume, replica, &candidate.version);
+            for candidate in candidates.iter_mut().filter(|it| matches!(it.status, CheckStatus::Passed { .. })) {
+                for preseal in
+                    candidate.preseals.drain(..).filter(|it| it.positions.end > volume.saved_prefix.chunk_count)
+                {
+                    batcher.push_attestation(context, Attestation { volume_id: volume.id, version_id: preseal.id });
+                }
+            }
             resolve_bases(candidates, is_needed);
             candidates.retain(|candidate| state.height() <= candidate.last_height || is_needed(candidate));
             while let Some(index) = candidates.iter().position(|it| it.plan.is_none() && is_needed(it)) {
@@ -257,8 +289,12 @@ fn plan_check(rng: &mut ChaCha20Rng, volume: &Volume, replica: &Replica, candida
     let mut draw_plan = |base: ReplicaVersion, end| {
         (base, sample_new_chunks(rng, base.sealed_chunk_count..end, &boundaries, unpassed_count))
     };
+    let base = pending_base.unwrap_or(passed_base);
+    let is_new = |preseal: &PresealCheck| candidates.iter().all(|it| !it.preseal_ids.contains(&preseal.id));
+    let preseals = Vec::from_iter(list_preseals(volume, replica, base.sealed_chunk_count..chunk_count).filter(is_new));
     if let Some(candidate) = candidates.get_mut(index) {
-        candidate.plan = Some(draw_plan(pending_base.unwrap_or(passed_base), chunk_count));
+        (candidate.preseal_ids, candidate.preseals) = (preseals.iter().map(|it| it.id).collect(), preseals);
+        candidate.plan = Some(draw_plan(base, chunk_count));
         candidate.fallback_plan = pending_base.map(|base| draw_plan(passed_base, base.sealed_chunk_count));
     }
 }
@@ -276,9 +312,10 @@ fn start_check(
         let older_end = std::mem::take(base).sealed_chunk_count;
         positions.splice(..0, sample_older_chunks(rng, volume.saved_prefix.chunk_count, older_end));
     }
-    let positions = positions.iter().copied().take(MAX_ATTESTATION_POSITIONS).collect();
+    let positions = Vec::from_iter(positions.iter().copied().take(MAX_ATTESTATION_POSITIONS));
+    let preseals = candidate.preseals.iter().filter(|it| is_sampled(it, &positions)).cloned().collect();
     let (kind, version) = (SpotCheckKind::Attestation { base: *base }, candidate.version);
-    let check = SpotCheck { kind, volume_id: volume.id, holder_id: replica.operator_id, version, positions };
+    let check = SpotCheck { kind, volume_id: volume.id, holder_id: replica.operator_id, version, positions, preseals };
     let timeout_ms = check.get_timeout_ms(context.parameters()).saturating_mul(2u64.pow(candidate.timeout_count));
     context.push_action(Action::RunSpotCheck { timeout_ms, check });
     candidate.status = CheckStatus::Running { timeout_ms: context.add_delay(timeout_ms) };

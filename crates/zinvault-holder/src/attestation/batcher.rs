@@ -1,13 +1,13 @@
-//! Decides when an operator's seal records and attestations leave, in about one batch a block.
+//! Decides when an operator's seal records and attestations leave.
 //!
-//! A receipt's k blocks count from the block of its last seal record, so a holder's record of an upload leaves at once.
-//! Attestations and standbys' records only have to be final when those blocks have passed. They join the next such
-//! batch, or else leave as soon as a block has the previous one. See `journal/prompt-records.md`.
+//! A receipt's k blocks count from the block of its last seal record, so a holder's record of an upload without a
+//! preseal leaves at once. Everything else only has to be final when those blocks have passed. It leaves at once too
+//! unless the operator has just sent a batch, because every node verifies every batch. See `journal/preseal-records.md`.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use zinvault_ledger::attestation::Attestation;
-use zinvault_ledger::batch::{Batch, MAX_BATCH_RECORDS, VerifiedBatch};
+use zinvault_ledger::batch::{Batch, MAX_BATCH_RECORDS, MAX_VOLUME_RECORDS, VerifiedBatch};
 use zinvault_ledger::ids::{Height, VolumeId};
 use zinvault_ledger::records::{SealBatch, SealRecord};
 use zinvault_ledger::volume::Volume;
@@ -16,9 +16,15 @@ use crate::Action;
 use crate::context::Context;
 use crate::sealing::{NewRecord, Sealing, get_sealing_window_ms, sign_seal_batch};
 
-/// A batch that no block includes delays the next one by at most this many block intervals.
-const INCLUSION_INTERVAL_COUNT: u64 = 2;
-/// A batch that is due waits at most this fraction of the sealing window for the uploads of other volumes.
+/// The time between a holder's batches with attestations, for each active volume. That is 120 a second in the network.
+const ATTESTATION_SPACING_MS: u64 = 25;
+/// The same for other batches, which is 50 a second from standbys. A record has until its attestations are made.
+const RECORD_SPACING_MS: u64 = 60;
+/// More volumes than this add batches instead of delay.
+const MAX_SPACED_VOLUME_COUNT: u64 = 14;
+/// Keeps the spacing far below the timeouts of standbys and of releases.
+const MIN_BATCHES_PER_TIME_UNIT: u64 = 12;
+/// A batch that is due waits at most this fraction of the sealing window for a record that would leave at once.
 const GROUPING_DIVISOR: u64 = 2;
 /// A node whose inputs wait spaces its batches by this multiple of their delay, so that it causes less work.
 const QUEUE_DELAY_FACTOR: u64 = 8;
@@ -31,18 +37,21 @@ struct PendingBatch {
     batch: VerifiedBatch,
     /// Only a block above this height can include it.
     final_height: Height,
-    inclusion_timeout_ms: u64,
 }
 
 #[derive(Default)]
 pub(crate) struct SealBatcher {
-    /// The last record of each volume.
-    records: BTreeMap<VolumeId, SealRecord>,
+    /// The records of each volume, in increasing order of length. The holders check and attest each of them.
+    records: BTreeMap<VolumeId, Vec<SealRecord>>,
     attestations: BTreeSet<Attestation>,
+    /// Whether a receipt's k blocks wait for one of `records`.
+    is_urgent: bool,
+    /// The same of the last batch. Its deals have more time for their attestations than presealed ones.
+    was_urgent: bool,
     /// Since when the next batch has been due.
     due_ms: Option<u64>,
-    /// A node whose inputs wait sends no batch before this time, unless it completes an upload.
-    overload_end_ms: u64,
+    /// When the last batch left.
+    submission_ms: Option<u64>,
     /// Oldest first.
     pending_batches: VecDeque<PendingBatch>,
 }
@@ -53,6 +62,27 @@ fn find_awaited_volume(context: &Context, volume_id: VolumeId) -> Option<&Volume
     volume.filter(|volume| volume.has_waiting_receipts() && volume.holder_ids().contains(&context.operator_id))
 }
 
+/// Returns whether a record of `chunk_count` chunks is the first to cover some deals that this holder has not presealed.
+fn starts_confirmation(context: &Context, volume_id: VolumeId, chunk_count: u64) -> bool {
+    find_awaited_volume(context, volume_id).is_some_and(|volume| {
+        let recorded_count = volume.find_recorded_version(&context.operator_id).unwrap_or_default().sealed_chunk_count;
+        let is_new = |end| recorded_count < end && end <= chunk_count;
+        volume.appends.iter().any(|it| is_new(it.prefix.chunk_count) && it.find_preseal(&context.operator_id).is_none())
+    })
+}
+
+/// Asks the holders to check the version of `record`, if receipts may wait for it.
+fn announce_version(context: &mut Context, record: &SealRecord) {
+    let (volume_id, version) = (record.volume_id, record.to_version());
+    let is_standby = |volume: &&Volume| volume.standby_replicas.iter().any(|it| it.operator_id == context.operator_id);
+    let volume = find_awaited_volume(context, volume_id).or(context.tip().get_volume(volume_id).filter(is_standby));
+    for holder_id in volume.map(Volume::holder_ids).into_iter().flatten() {
+        if holder_id != context.operator_id {
+            context.push_action(Action::AnnounceVersion { volume_id, holder_id, version });
+        }
+    }
+}
+
 impl SealBatcher {
     pub fn push_record(&mut self, context: &mut Context, new_record: NewRecord) {
         let NewRecord { record, completes_append, is_repeat } = new_record;
@@ -60,10 +90,17 @@ impl SealBatcher {
         if is_repeat && self.resubmit_batch(context, |body| body.records.iter().any(is_same)) {
             return;
         }
-        self.records.insert(record.volume_id, record);
-        if completes_append && find_awaited_volume(context, record.volume_id).is_some() {
-            self.due_ms.get_or_insert(context.now_ms);
-        }
+        announce_version(context, &record);
+        let (records, volume) =
+            (self.records.entry(record.volume_id).or_default(), context.tip().get_volume(record.volume_id));
+        let is_awaited = |earlier: &SealRecord| {
+            earlier.sealed_chunk_count < record.sealed_chunk_count
+                && volume.is_some_and(|it| it.appends.iter().any(|append| append.prefix == earlier.prefix))
+        };
+        records.retain(|earlier| context.view.finalized.state.rules().has_preseals && is_awaited(earlier));
+        records.truncate(MAX_VOLUME_RECORDS - 1);
+        records.push(record);
+        self.is_urgent |= completes_append && starts_confirmation(context, record.volume_id, record.sealed_chunk_count);
     }
 
     pub fn push_attestation(&mut self, context: &mut Context, attestation: Attestation) {
@@ -98,45 +135,41 @@ impl SealBatcher {
         if self.records.is_empty() && self.attestations.is_empty() {
             return;
         }
-        let previous_end_ms = self.pending_batches.back().map_or(0, |pending| pending.inclusion_timeout_ms);
-        if self.due_ms.is_none() && !context.is_due(previous_end_ms.max(self.overload_end_ms)) {
+        let spacing_end_ms = self.submission_ms.map_or(0, |it| it.saturating_add(self.compute_spacing_ms(context)));
+        if !self.is_urgent && !context.is_due(spacing_end_ms) {
             return;
         }
         let due_ms = *self.due_ms.get_or_insert(context.now_ms);
-        let expects_records = sealing.list_new_upload_volumes().any(|volume_id| !self.records.contains_key(&volume_id));
-        let grouping_ms = if expects_records { get_sealing_window_ms(context.tip()) / GROUPING_DIVISOR } else { 0 };
+        let expects_urgent_record =
+            |volume_id| !self.records.contains_key(&volume_id) && starts_confirmation(context, volume_id, u64::MAX);
+        let is_grouping = sealing.list_new_upload_volumes().any(expects_urgent_record);
+        let grouping_ms = if is_grouping { get_sealing_window_ms(context.tip()) / GROUPING_DIVISOR } else { 0 };
         if context.is_due(due_ms.saturating_add(grouping_ms)) {
-            self.announce_versions(context);
             self.submit_batches(context);
         }
     }
 
-    /// Asks the co-holders to check the records for which receipts wait.
-    fn announce_versions(&self, context: &mut Context) {
-        for (&volume_id, record) in &self.records {
-            let is_standby =
-                |volume: &&Volume| volume.standby_replicas.iter().any(|it| it.operator_id == context.operator_id);
-            let volume =
-                find_awaited_volume(context, volume_id).or(context.tip().get_volume(volume_id).filter(is_standby));
-            for holder_id in volume.map(Volume::holder_ids).into_iter().flatten() {
-                if holder_id != context.operator_id {
-                    context.push_action(Action::AnnounceVersion { volume_id, holder_id, version: record.to_version() });
-                }
-            }
-        }
+    fn compute_spacing_ms(&self, context: &Context) -> u64 {
+        let volume_count = (context.tip().count_required_volumes(false) as u64).min(MAX_SPACED_VOLUME_COUNT);
+        let volume_spacing_ms =
+            if self.attestations.is_empty() || self.was_urgent { RECORD_SPACING_MS } else { ATTESTATION_SPACING_MS };
+        let overload_ms = context.view.queue_delay_ms.saturating_mul(QUEUE_DELAY_FACTOR).min(MAX_OVERLOAD_SPACING_MS);
+        volume_count
+            .saturating_mul(volume_spacing_ms)
+            .min(context.time_unit_ms() / MIN_BATCHES_PER_TIME_UNIT)
+            .max(overload_ms)
     }
 
     fn submit_batches(&mut self, context: &mut Context) {
-        let overload_ms = context.view.queue_delay_ms.saturating_mul(QUEUE_DELAY_FACTOR).min(MAX_OVERLOAD_SPACING_MS);
-        (self.due_ms, self.overload_end_ms) = (None, context.now_ms.saturating_add(overload_ms));
-        let (final_height, interval_ms) = (context.view.finalized.block.height, context.tip().pace().round_trip_ms);
-        let inclusion_timeout_ms = context.add_delay(interval_ms.saturating_mul(INCLUSION_INTERVAL_COUNT));
+        (self.was_urgent, self.due_ms, self.submission_ms) =
+            (std::mem::take(&mut self.is_urgent), None, Some(context.now_ms));
+        let final_height = context.view.finalized.block.height;
         while !(self.records.is_empty() && self.attestations.is_empty()) {
-            let records = std::iter::from_fn(|| self.records.pop_first()).map(|(_, record)| record);
+            let runs = std::iter::from_fn(|| self.records.pop_first()).take(MAX_BATCH_RECORDS / MAX_VOLUME_RECORDS);
             let attestations = std::iter::from_fn(|| self.attestations.pop_first()).take(MAX_BATCH_RECORDS);
-            let batch = sign_seal_batch(context, records.take(MAX_BATCH_RECORDS).collect(), attestations.collect());
+            let batch = sign_seal_batch(context, runs.flat_map(|(_, run)| run).collect(), attestations.collect());
             context.push_action(Action::SubmitBatch(batch.clone()));
-            self.pending_batches.push_back(PendingBatch { batch, final_height, inclusion_timeout_ms });
+            self.pending_batches.push_back(PendingBatch { batch, final_height });
         }
         self.pending_batches.drain(..self.pending_batches.len().saturating_sub(MAX_PENDING_BATCHES));
     }

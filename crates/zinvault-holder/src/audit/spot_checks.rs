@@ -56,6 +56,8 @@ pub struct SpotCheck {
     pub version: ReplicaVersion,
     /// In increasing order.
     pub positions: Vec<u64>,
+    /// Only in an attestation's check. The driver removes those that the answer does not confirm.
+    pub preseals: Vec<crate::attestation::PresealCheck>,
 }
 
 impl SpotCheck {
@@ -243,8 +245,14 @@ impl SpotChecks {
             false => context.tip().find_exemption(volume_id, 0..chunk_count, context.view.finalized.block.height),
         };
         let positions = sample_public_positions(&mut self.rng, &exemption, 0..chunk_count);
-        let check =
-            SpotCheck { kind: SpotCheckKind::Routine, volume_id, holder_id: replica.operator_id, version, positions };
+        let check = SpotCheck {
+            kind: SpotCheckKind::Routine,
+            volume_id,
+            holder_id: replica.operator_id,
+            version,
+            positions,
+            preseals: Vec::new(),
+        };
         self.running_count = self.running_count.saturating_add(1);
         context.push_action(Action::RunSpotCheck { timeout_ms: check.get_timeout_ms(context.parameters()), check });
     }

@@ -84,7 +84,14 @@ impl StandbyChecks {
             };
             let delay_ms = period_ms.saturating_mul(self.rng.random_range(75..=125)) / 100;
             (watched.is_running, watched.next_routine_ms) = (true, context.add_delay(delay_ms));
-            let check = SpotCheck { kind: SpotCheckKind::Standby, volume_id, holder_id, version, positions };
+            let check = SpotCheck {
+                kind: SpotCheckKind::Standby,
+                volume_id,
+                holder_id,
+                version,
+                positions,
+                preseals: Vec::new(),
+            };
             context.push_action(Action::RunSpotCheck { timeout_ms: check.get_timeout_ms(context.parameters()), check });
         }
     }

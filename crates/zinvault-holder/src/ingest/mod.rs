@@ -139,7 +139,8 @@ pub enum IngestEvent {
     },
     UploadsStaged {
         group_id: u64,
-        result: Result<(), WireError>,
+        /// See [`Ingest::acknowledge_offer`] for the root.
+        result: Result<Option<Hash>, WireError>,
     },
     /// The driver has verified the signature of an acknowledgement.
     OfferAnswered {
@@ -278,7 +279,14 @@ impl Ingest<'_> {
     }
 
     /// Signs for those deals of `offer` that are `Some` in `deal_ids`, which must be reserved and durably staged.
-    pub fn acknowledge_offer(&mut self, offer: &DealOffer, deal_ids: &[Option<DealId>]) -> Acknowledgement {
+    ///
+    /// `presealed_root` covers their sealed chunks, if those were ready within [`crate::sealing::find_preseal_timeout_ms`].
+    pub fn acknowledge_offer(
+        &mut self,
+        offer: &DealOffer,
+        deal_ids: &[Option<DealId>],
+        presealed_root: Option<Hash>,
+    ) -> Acknowledgement {
         let Context { view, operator_id, signer, .. } = &*self.context;
         for deal_id in deal_ids.iter().flatten() {
             self.state.reservations.table.mark_acknowledged(deal_id, view.tip.state.tick(), view.tip.block.height);
@@ -287,6 +295,7 @@ impl Ingest<'_> {
         let deals_hash = DealBatch::hash_deals(offer.volume_id, &offer.deals);
         let unsigned =
             Acknowledgement::new_unsigned(&view.tip.state, *operator_id, &accepted, self.context.get_unix_ms());
+        let unsigned = Acknowledgement { presealed_root, ..unsigned };
         let digest = unsigned.to_check(view.tip.state.network_id(), &deals_hash).digest;
         Acknowledgement { signer: signer.sign_digest(&digest), ..unsigned }
     }

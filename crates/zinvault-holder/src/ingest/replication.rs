@@ -10,6 +10,7 @@ use zinvault_ledger::batch::Batch;
 use zinvault_ledger::ids::VolumeId;
 use zinvault_ledger::records::{Acknowledgement, DealBatch, KeyedDeal};
 use zinvault_ledger::state::State;
+use zinvault_seal::Hash;
 use zinvault_wire::{ErrorCode, RetryScope, VolumeRateLimiter, WireError};
 
 use super::volume_selection::{get_writable_volume, list_co_holders};
@@ -44,6 +45,7 @@ struct Group {
     start_ms: u64,
     is_streamed: bool,
     is_staged: bool,
+    presealed_root: Option<Hash>,
     unanswered: Vec<CoHolder>,
     acknowledgements: Vec<Acknowledgement>,
 }
@@ -126,7 +128,9 @@ impl Ingest<'_> {
             IngestEvent::UploadsStaged { group_id, result } => {
                 let Some(group) = self.state.replications.groups.remove(&group_id) else { return };
                 match result {
-                    Ok(()) => self.continue_group(group_id, Group { is_staged: true, ..group }),
+                    Ok(presealed_root) => {
+                        self.continue_group(group_id, Group { is_staged: true, presealed_root, ..group })
+                    }
                     Err(error) => self.refuse_uploads(group.upload_ids, error),
                 }
             }
@@ -198,6 +202,7 @@ impl Ingest<'_> {
             start_ms: self.context.now_ms,
             is_streamed,
             is_staged: is_streamed,
+            presealed_root: None,
             unanswered: co_holders,
             acknowledgements: Vec::new(),
         };
@@ -246,7 +251,7 @@ impl Ingest<'_> {
             self.state.replications.groups.insert(group_id, group);
             return;
         }
-        let Group { upload_ids, offer, mut acknowledgements, .. } = group;
+        let Group { upload_ids, offer, mut acknowledgements, presealed_root, .. } = group;
         let (mut deal_ids, mut accepted_ids, mut refused_ids) = (Vec::new(), Vec::new(), Vec::new());
         for (index, (upload_id, keyed)) in upload_ids.into_iter().zip(&offer.deals).enumerate() {
             let is_accepted = acknowledgements.iter().all(|acknowledgement| acknowledgement.is_accepted(index));
@@ -254,7 +259,7 @@ impl Ingest<'_> {
             if is_accepted { accepted_ids.push(upload_id) } else { refused_ids.push(upload_id) }
         }
         let volume_id = offer.volume_id;
-        acknowledgements.insert(0, self.acknowledge_offer(&offer, &deal_ids));
+        acknowledgements.insert(0, self.acknowledge_offer(&offer, &deal_ids, presealed_root));
         match acknowledgements.try_into() {
             Ok(acknowledgements) if !accepted_ids.is_empty() => {
                 let batch = Batch::Deals(DealBatch { volume_id, deals: offer.deals.clone(), acknowledgements });

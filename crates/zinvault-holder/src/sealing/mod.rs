@@ -23,7 +23,7 @@ pub use self::decoding::list_decoding_peers;
 pub use self::plan::{
     SealingTask, TaskKind, build_seal_record, get_sealing_window_ms, list_sources, plan_sealing_tasks,
 };
-pub use self::presealing::{PRESEALING_SALT, SealerRole, should_preseal};
+pub use self::presealing::{SealerRole, find_preseal_timeout_ms, should_preseal};
 use self::records::SealRecords;
 pub(crate) use self::records::{NewRecord, sign_seal_batch};
 pub use self::records::{SealedVersion, TicketOffer, UploadTicket};

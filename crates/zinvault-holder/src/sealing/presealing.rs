@@ -1,19 +1,19 @@
 //! Which files are sealed on arrival, before a block records their deals. See `journal/sealing-on-arrival.md`.
 //!
 //! A chunk's key depends on its deal and not on its position, so only the tickets have to wait for the block and its
-//! challenge. Presealing uses only threads that have no other work, and its loss costs only time.
+//! challenge. The loss of presealed chunks costs only time.
 
+use zinvault_consensus::ChainView;
 use zinvault_ledger::ids::CHUNK_BYTES;
 use zinvault_ledger::parameters::Parameters;
-use zinvault_seal::Hash;
 
-/// The salt of every presealed chunk. A ticket's salt is a challenge, so no such chunk is ever a ticket.
-pub const PRESEALING_SALT: Hash = Hash::ZERO;
+/// About what a preseal saves. See `journal/preseal-records.md`.
+const PRESEAL_TIMEOUT_MS: u64 = 300;
 /// With tickets of up to this many bytes a block, sealing them a second time costs little.
 const MAX_RESEALED_BYTES: u64 = 512 << 10;
 
-/// What an operator is to the volume of a file.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+/// What an operator is to the volume of a file. The order is that of urgency.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum SealerRole {
     Holder,
     /// Its chunks are never tickets.
@@ -24,4 +24,11 @@ pub enum SealerRole {
 pub fn should_preseal(parameters: &Parameters, role: SealerRole, size: u64) -> bool {
     let ticket_bytes = parameters.upload_ticket_limit.saturating_mul(CHUNK_BYTES);
     role == SealerRole::Standby || ticket_bytes <= MAX_RESEALED_BYTES || size / 2 > ticket_bytes
+}
+
+/// Returns how long an acknowledgement waits for the root of its presealed files, or `None` if it carries no root.
+///
+/// A reorg cannot take the last final block's rules back.
+pub fn find_preseal_timeout_ms(view: &ChainView) -> Option<u64> {
+    view.finalized.state.rules().has_preseals.then_some(PRESEAL_TIMEOUT_MS)
 }

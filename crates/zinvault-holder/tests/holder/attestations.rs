@@ -3,14 +3,17 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use zinvault_holder::attestation::{PresealEvidence, PresealPath};
 use zinvault_holder::audit::{CheckFailure, SpotCheck, SpotCheckKind};
 use zinvault_holder::sealing::SealedVersion;
 use zinvault_holder::{Action, Event};
 use zinvault_ledger::batch::VerifiedBatch;
+use zinvault_ledger::chunk_proof::ChunkProof;
 use zinvault_ledger::ids::{OperatorId, VolumeId};
+use zinvault_ledger::outcome::Outcome;
 use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::test_utils::derive_account_id;
-use zinvault_seal::SealedChunk;
+use zinvault_seal::{Hash, SealedChunk};
 
 use crate::support::{TestHolder, ViewedChain};
 
@@ -22,6 +25,8 @@ struct Triple {
     /// Edits the chunks of each version that the first holder seals.
     cheat: fn(&mut [SealedChunk]),
     loses_announcements: bool,
+    /// Whether the first holder proves its samples under another tree than that of its acknowledgement.
+    has_false_preseals: bool,
     /// The checks of the first holder's versions.
     checks: Vec<SpotCheck>,
     actions: VecDeque<(OperatorId, Action)>,
@@ -47,6 +52,7 @@ impl Triple {
             holders,
             cheat: |_| {},
             loses_announcements: false,
+            has_false_preseals: false,
             checks: Vec::new(),
             actions: VecDeque::new(),
             delayed_checks: None,
@@ -90,6 +96,11 @@ impl Triple {
         let (chain, volume_id) = (&mut self.viewed.chain, self.volume_id);
         let volume = chain.state.get_volume(volume_id).unwrap();
         let mut chunks = chain.holdings.extend_copy(&operator_id, volume, Default::default());
+        // Like a ticket, the first chunk of each presealed append is sealed again under another salt.
+        for append in volume.appends.iter().filter(|append| !append.preseals.is_empty()) {
+            chunks[append.first_chunk as usize] =
+                chain.holdings.seal_chunk(&operator_id, volume_id, append.first_chunk, Hash([1; 32]));
+        }
         if operator_id == self.holder_ids[0] {
             (self.cheat)(&mut chunks);
         }
@@ -100,13 +111,32 @@ impl Triple {
         vec![Event::VersionSealed(version), Event::SealingFinished { volume_id, result: Ok(()) }]
     }
 
-    fn run_check(&mut self, check: SpotCheck) -> Event {
-        let (chain, SpotCheck { volume_id, holder_id, version, positions, .. }) = (&self.viewed.chain, &check);
+    fn run_check(&mut self, mut check: SpotCheck) -> Event {
+        let (chain, SpotCheck { volume_id, holder_id, version, positions, .. }) = (&self.viewed.chain, &check.clone());
         let proofs = Vec::from_iter(positions.iter().map(|it| chain.holdings.prove_chunk(*volume_id, version, *it)));
         let are_valid =
             proofs.iter().all(|proof| proof.verify(chain.state.network_id(), holder_id, version, 1).is_ok());
         let failure = CheckFailure { cause: String::new(), report: None };
         self.checks.extend((*holder_id == self.holder_ids[0]).then(|| check.clone()));
+        let is_false = self.has_false_preseals && *holder_id == self.holder_ids[0];
+        let build_path = |proof: &ChunkProof| {
+            let (entry, leaf_index) = (proof.deal.entry, proof.get_chunk_index().unwrap());
+            let tree = chain.holdings.preseal_file(
+                if is_false { &self.holder_ids[1] } else { holder_id },
+                &entry.compute_deal_id(),
+                &entry.file_id,
+            );
+            Some(PresealPath { leaf_index, leaf_count: tree.leaf_count(), siblings: tree.build_path(leaf_index)? })
+        };
+        let paths = if check.preseals.is_empty() { Vec::new() } else { proofs.iter().map(build_path).collect() };
+        let evidence = PresealEvidence {
+            network_id: chain.state.network_id(),
+            holder_id,
+            seal_rounds: 1,
+            proofs: &proofs,
+            paths: &paths,
+        };
+        check.preseals.retain(|preseal| evidence.confirms_preseal(preseal));
         Event::SpotCheckFinished {
             result: (are_valid && check.matches_proofs(&proofs)).then_some(()).ok_or(failure),
             check,
@@ -144,6 +174,33 @@ impl Triple {
             let upload = self.viewed.chain.build_upload(derive_account_id(0), self.volume_id, &content);
             self.run_block(vec![upload]);
         }
+    }
+
+    /// Uploads a presealed file in each of six blocks. Returns, for each file, the distance of each seal from its deal.
+    fn upload_presealed_files(&mut self) -> Vec<[u64; 3]> {
+        let first_height = self.viewed.chain.state.height() + 1;
+        for index in 0..6 {
+            let upload = self.viewed.chain.build_presealed_upload(
+                derive_account_id(0),
+                self.volume_id,
+                &[index; 3_000],
+                [true; 3],
+            );
+            self.run_block(vec![upload]);
+        }
+        while self.count_saved_deals() < 6 {
+            self.run_block(Vec::new());
+        }
+        let saves =
+            self.viewed.blocks.iter().flat_map(|block| &block.applied.outcomes).filter_map(|outcome| match outcome {
+                Outcome::Saved(saved) if saved.volume_id == self.volume_id => Some(saved),
+                _ => None,
+            });
+        let find_distances = |index: u32| {
+            let saved = saves.clone().find(|saved| saved.prefix.deal_count > index).unwrap();
+            saved.seals.map(|seal| seal.height - first_height - u64::from(index))
+        };
+        (0..6).map(find_distances).collect()
     }
 
     fn count_saved_deals(&self) -> u32 {
@@ -241,4 +298,17 @@ fn a_root_that_drops_one_saved_chunk_is_not_taken_for_an_extension() {
     triple.cheat = |chunks| chunks[17].sealed.fill(0);
     triple.upload_file(3 << 10);
     assert_eq!(triple.count_saved_deals(), 1);
+}
+
+#[test]
+fn presealed_files_count_from_the_block_of_their_deals_although_their_tickets_are_sealed_again() {
+    assert_eq!(Triple::start().upload_presealed_files(), [[0; 3]; 6]);
+}
+
+#[test]
+fn false_preseal_is_checked_once_and_delays_only_its_own_seal() {
+    let mut triple = Triple { has_false_preseals: true, ..Triple::start() };
+    let distances = triple.upload_presealed_files();
+    assert!(distances.iter().all(|distances| matches!(distances, [(1..), 0, 0])), "{distances:?}");
+    assert_eq!(triple.checks.iter().map(|check| check.preseals.len()).sum::<usize>(), 2 * 6);
 }

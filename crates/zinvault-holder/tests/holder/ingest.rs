@@ -72,14 +72,17 @@ impl Fixture {
         for action in actions {
             match action {
                 Action::Ingest(IngestAction::StageUploads { group_id, .. }) => {
-                    events.push(IngestEvent::UploadsStaged { group_id, result: self.staging_result.clone() });
+                    events.push(IngestEvent::UploadsStaged {
+                        group_id,
+                        result: self.staging_result.clone().map(|()| None),
+                    });
                 }
                 Action::Ingest(IngestAction::SendOffer { offer, requests, .. }) => {
                     for (offer_id, co_holder) in requests {
                         let acknowledgement = self.co_holders.get_mut(&co_holder.id).map(|co_holder| {
                             let mut ingest = co_holder.holder.access_ingest(co_holder.now_ms);
                             let deal_ids = ingest.reserve_offer(&entry_key, &offer).unwrap();
-                            ingest.acknowledge_offer(&offer, &deal_ids)
+                            ingest.acknowledge_offer(&offer, &deal_ids, None)
                         });
                         let result = acknowledgement.ok_or(OfferRefusal { is_busy: false, reason: "timeout".into() });
                         // The answers overtake the entry holder's own disk.

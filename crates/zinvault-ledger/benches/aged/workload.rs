@@ -132,6 +132,7 @@ impl Workload {
             };
             let acknowledgements = volume.holder_ids().map(|operator_id| Acknowledgement {
                 clock_ms: Some(state.timestamp_ms()),
+                presealed_root: None,
                 operator_id,
                 accepted_bitmap: vec![u8::MAX; deal_count.div_ceil(8)],
                 signer: self.omit_operator_signature(&operator_id),

@@ -4,14 +4,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use zinvault_seal::merkle::MerkleTree;
-use zinvault_seal::{Hash, SealedChunk};
+use zinvault_seal::{ChunkRun, Hash, SealKey, SealedChunk, pad_to_chunks, seal_runs};
 
 use crate::chunk_proof::{ChunkProof, ReplicaVersion, derive_seal_key};
 use crate::deal::{DealEntry, DealProof, VolumePrefix};
 use crate::genesis::Genesis;
-use crate::ids::{FileId, NetworkId, OperatorId, VolumeId};
+use crate::ids::{DealId, FileId, NetworkId, OperatorId, VolumeId};
 use crate::obligation::{HitSelector, Obligation};
 use crate::outcome::AppendedDeals;
+use crate::preseal::PRESEALING_SALT;
 use crate::records::{AuditAnswer, SealRecord};
 use crate::state::State;
 use crate::volume::Volume;
@@ -64,6 +65,14 @@ impl Holdings {
         let key = derive_seal_key(&self.network_id, operator_id, &entry);
         SealedChunk::from_file(&key, salt, &self.files[&entry.file_id], position - entry.first_chunk, self.seal_rounds)
             .expect("the position is inside the file")
+    }
+
+    /// Returns the tree over the leaves that the operator gets by sealing a file on arrival.
+    pub fn preseal_file(&self, operator_id: &OperatorId, deal_id: &DealId, file_id: &FileId) -> MerkleTree {
+        let (key, mut chunks) =
+            (SealKey::new(&self.network_id, &operator_id.0, &deal_id.0, file_id), pad_to_chunks(&self.files[file_id]));
+        let run = ChunkRun { key, salt: PRESEALING_SALT, first_index: 0, chunks: &mut chunks };
+        seal_runs(&mut [run], self.seal_rounds).into_iter().collect()
     }
 
     /// Seals the ticket of one chunk, which is blank if `state` withholds its deal.

@@ -73,6 +73,29 @@ impl TestChain {
         self.verify_batch(Batch::Deals(self.acknowledge_deals(volume_id, vec![self.sign_deal(deal)])))
     }
 
+    /// Like [`TestChain::build_upload`]. The holders that `has_root` marks state the root of their presealed file.
+    pub fn build_presealed_upload(
+        &mut self,
+        account_id: AccountId,
+        volume_id: VolumeId,
+        content: &[u8],
+        has_root: [bool; 3],
+    ) -> VerifiedBatch {
+        let deal = self.build_deal(account_id, content);
+        let mut batch = self.acknowledge_deals(volume_id, vec![self.sign_deal(deal)]);
+        let deals_hash = DealBatch::hash_deals(volume_id, &batch.deals);
+        for (holder, _) in batch.acknowledgements.iter_mut().zip(has_root).filter(|(_, has_root)| *has_root) {
+            holder.presealed_root =
+                Some(self.holdings.preseal_file(&holder.operator_id, &deal.compute_id(), &deal.file_id).compute_root());
+            *holder = holder.clone().sign(
+                self.state.network_id(),
+                self.get_operator_keyring(&holder.operator_id),
+                &deals_hash,
+            );
+        }
+        self.verify_batch(Batch::Deals(batch))
+    }
+
     /// Seals all that the ledger expects of the operator, under `salt`.
     pub fn seal_volumes(&mut self, operator_id: &OperatorId, salt: Hash) -> Vec<SealRecord> {
         let seal_volume = |volume| {

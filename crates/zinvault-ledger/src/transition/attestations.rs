@@ -61,8 +61,19 @@ impl Transition<'_> {
             volume.list_attestable_replicas().map(|it| it.attested().version.compute_id(&it.operator_id)),
         );
         let expects_records = volume.has_waiting_receipts();
-        let (attester, mut result) = (&mut volume.replicas[index], Err(BatchError::Stale));
-        for Attestation { version_id, .. } in attestations.iter().take(MAX_WAITING_ATTESTATIONS) {
+        let (mut result, mut version_ids) = (Err(BatchError::Stale), Vec::new());
+        let preseal_ids = Vec::from_iter(volume.list_preseal_ids());
+        for Attestation { version_id, .. } in attestations.iter().take(2 * MAX_WAITING_ATTESTATIONS) {
+            match preseal_ids.iter().find(|(id, ..)| id == version_id) {
+                Some(&(_, append_index, index)) if volume.attest_preseal(append_index, index, operator_id) => {
+                    result = Ok(());
+                }
+                Some(_) => {}
+                None => version_ids.push(version_id),
+            }
+        }
+        let attester = &mut volume.replicas[index];
+        for version_id in version_ids.into_iter().take(MAX_WAITING_ATTESTATIONS) {
             let is_needed =
                 unattested_ids.contains(version_id) || expects_records && !attested_ids.contains(version_id);
             if is_needed && !attester.has_attested(version_id) {

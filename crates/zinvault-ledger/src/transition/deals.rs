@@ -42,8 +42,9 @@ impl Transition<'_> {
         }
         ensure!(!entries.is_empty(), BatchError::NoDealApplies(reported_error));
 
-        let first_deal_index = volume.prefix.deal_count;
+        let (first_deal_index, first_chunk) = (volume.prefix.deal_count, volume.prefix.chunk_count);
         volume.append_entries(&entries, &self.state);
+        volume.record_preseals(first_chunk, &batch.acknowledgements);
         self.record_time_dispute(&mut volume, batch);
         self.reserve_log_locations(&mut volume, &entries);
         let prefix = volume.prefix;

@@ -6,7 +6,7 @@ use crate::attestation::RecordedVersion;
 use crate::chunk_proof::ReplicaVersion;
 use crate::outcome::Outcome;
 use crate::saved::{RecordedSeal, Saved};
-use crate::volume::{Replica, Volume};
+use crate::volume::{Append, Replica, Volume};
 
 /// Returns what a receipt states of the holder's last attested record.
 pub(crate) fn to_recorded_seal(holder: &Replica) -> RecordedSeal {
@@ -15,9 +15,20 @@ pub(crate) fn to_recorded_seal(holder: &Replica) -> RecordedSeal {
 
 /// Returns what a receipt for the first `chunk_count` chunks states of the holder's copy.
 fn find_first_seal(holder: &Replica, chunk_count: u64) -> RecordedSeal {
-    let RecordedVersion { version: ReplicaVersion { replica_root, sealed_chunk_count, .. }, height } =
-        holder.find_first_attested(chunk_count);
+    convert_record(holder, holder.find_first_attested(chunk_count))
+}
+
+fn convert_record(holder: &Replica, record: RecordedVersion) -> RecordedSeal {
+    let RecordedVersion { version: ReplicaVersion { replica_root, sealed_chunk_count, .. }, height } = record;
     RecordedSeal { operator_id: holder.operator_id, replica_root, sealed_chunk_count, height }
+}
+
+/// Returns what a receipt for `append` states of the holder's copy: its preseal, or its record if that is not later.
+fn find_earliest_seal(volume: &Volume, holder: &Replica, append: &Append) -> RecordedSeal {
+    let recorded = find_first_seal(holder, append.prefix.chunk_count);
+    let previous = volume.saved_seals.iter().find(|seal| seal.operator_id == holder.operator_id).copied();
+    let presealed = volume.extend_seal(previous.unwrap_or_else(|| convert_record(holder, holder.saved())), append);
+    presealed.filter(|presealed| presealed.height < recorded.height).unwrap_or(recorded)
 }
 
 impl Transition<'_> {
@@ -35,11 +46,15 @@ impl Transition<'_> {
             volume.saved_prefix = prefix;
             self.fund_escrow(volume, &append);
             self.settle_log_locations(&append, true);
-            let seals = std::array::from_fn(|index| find_first_seal(&volume.replicas[index], prefix.chunk_count));
+            let seals = std::array::from_fn(|index| find_earliest_seal(volume, &volume.replicas[index], &append));
+            volume.saved_seals = seals.into();
             let saved = Saved { volume_id: volume.id, prefix, saved_chunk_count: prefix.chunk_count, seals };
             saves.pop_if(|last| last.seal_height() == saved.seal_height());
             saves.push(saved);
             self.require_burial();
+        }
+        if volume.appends.is_empty() || !self.state.rules().has_preseals {
+            volume.saved_seals = Vec::new();
         }
         volume.time_disputes.retain(|height, _| volume.appends.iter().any(|append| append.height == *height));
         self.outcomes.extend(saves.into_iter().map(Outcome::Saved));

@@ -7,6 +7,7 @@ use std::io::{Error, ErrorKind, Read, Result, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::Hash;
 use crate::deal::Deal;
 use crate::records::{Acknowledgement, DealBatch, KeyedDeal, SealBatch};
 
@@ -36,10 +37,23 @@ fn read_extended<T: BorshDeserialize, F: BorshDeserialize + Default + PartialEq>
     Ok((list, field))
 }
 
+/// The optional fields of an [`Acknowledgement`]. The first two variants encode like an `Option` of its clock.
+#[derive(Default, PartialEq, BorshSerialize, BorshDeserialize)]
+enum AcknowledgementFields {
+    #[default]
+    Untimed,
+    Timed(u64),
+    Presealed(Option<u64>, Hash),
+}
+
 impl BorshSerialize for Acknowledgement {
     fn serialize<W: Write>(&self, writer: &mut W) -> Result<()> {
         self.operator_id.serialize(writer)?;
-        write_extended(&self.accepted_bitmap, &self.clock_ms, writer)?;
+        let fields = match self.presealed_root {
+            Some(root) => AcknowledgementFields::Presealed(self.clock_ms, root),
+            None => self.clock_ms.map_or(AcknowledgementFields::Untimed, AcknowledgementFields::Timed),
+        };
+        write_extended(&self.accepted_bitmap, &fields, writer)?;
         self.signer.serialize(writer)
     }
 }
@@ -47,8 +61,14 @@ impl BorshSerialize for Acknowledgement {
 impl BorshDeserialize for Acknowledgement {
     fn deserialize_reader<R: Read>(reader: &mut R) -> Result<Self> {
         let operator_id = BorshDeserialize::deserialize_reader(reader)?;
-        let (accepted_bitmap, clock_ms) = read_extended(reader)?;
-        Ok(Self { operator_id, accepted_bitmap, clock_ms, signer: BorshDeserialize::deserialize_reader(reader)? })
+        let (accepted_bitmap, fields) = read_extended(reader)?;
+        let (clock_ms, presealed_root) = match fields {
+            AcknowledgementFields::Untimed => (None, None),
+            AcknowledgementFields::Timed(clock_ms) => (Some(clock_ms), None),
+            AcknowledgementFields::Presealed(clock_ms, root) => (clock_ms, Some(root)),
+        };
+        let signer = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { operator_id, accepted_bitmap, clock_ms, presealed_root, signer })
     }
 }
 

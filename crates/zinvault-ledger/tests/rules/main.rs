@@ -17,6 +17,7 @@ mod membership;
 mod optional_rules;
 mod pace;
 mod parity;
+mod preseals;
 mod refresh;
 mod release;
 mod repair;

@@ -31,8 +31,8 @@ impl Auditor {
         })
     }
 
-    pub async fn run_spot_check(self: Arc<Self>, check: SpotCheck, timeout_ms: u64) -> Event {
-        let result = spot_check::run_check(&self.context, check.clone(), Duration::from_millis(timeout_ms)).await;
+    pub async fn run_spot_check(self: Arc<Self>, mut check: SpotCheck, timeout_ms: u64) -> Event {
+        let result = spot_check::run_check(&self.context, &mut check, Duration::from_millis(timeout_ms)).await;
         self.check_count.inc();
         self.failed_check_count.inc_by(result.is_err().into());
         Event::SpotCheckFinished { check, result }

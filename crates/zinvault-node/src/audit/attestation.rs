@@ -4,40 +4,37 @@
 
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshSerialize;
 use zinvault_holder::Event;
 use zinvault_holder::attestation::MAX_ATTESTATION_POSITIONS;
-use zinvault_ledger::chunk_proof::ReplicaVersion;
+use zinvault_ledger::chunk_proof::{ChunkProof, ReplicaVersion};
 use zinvault_ledger::codec;
 use zinvault_ledger::crypto::PublicKey;
 use zinvault_ledger::ids::{OperatorId, VolumeId};
 use zinvault_net::{InboundRequest, Protocol};
 use zinvault_wire::ChunkProofRequest;
 
+use super::AttestationRequest;
 use super::spot_check::build_limited_proofs;
 use crate::holder_handle::HolderHandle;
+use crate::sealer::Sealer;
 use crate::transfer::{Refusal, send_request};
 use crate::{NodeContext, run_blocking};
 
 const WORKER_COUNT: usize = 8;
 const MAX_REQUEST_LENGTH: usize = 4 << 10;
 
-/// A request of [`Protocol::Attestation`]. Every response is a `Result` whose error is a [`Refusal`].
-#[derive(Debug, BorshSerialize, BorshDeserialize)]
-pub enum AttestationRequest {
-    /// Asks the receiver to check this version of the sender's replica. Yields `()`.
-    Announce { volume_id: VolumeId, version: ReplicaVersion },
-    /// Yields a `Vec<ChunkProof>`.
-    Prove(ChunkProofRequest),
-}
-
-pub(super) async fn serve_co_holders(context: Arc<NodeContext>, holder: Arc<HolderHandle>) -> anyhow::Result<()> {
+pub(super) async fn serve_co_holders(
+    context: Arc<NodeContext>,
+    holder: Arc<HolderHandle>,
+    sealer: Arc<Sealer>,
+) -> anyhow::Result<()> {
     let run_worker = || async {
         loop {
             let InboundRequest { peer, body, responder } = context.network.next_request(Protocol::Attestation).await;
             match codec::decode(&body, MAX_REQUEST_LENGTH) {
                 Ok(request) => {
-                    let response = answer_request(&context, &holder, peer, request).await;
+                    let response = answer_request(&context, &holder, &sealer, peer, request).await;
                     responder.respond(response.unwrap_or_else(|| codec::encode(&Err::<(), _>(Refusal::NotStored))));
                 }
                 Err(_) => context.network.report_misbehavior(peer),
@@ -52,6 +49,7 @@ pub(super) async fn serve_co_holders(context: Arc<NodeContext>, holder: Arc<Hold
 async fn answer_request(
     context: &NodeContext,
     holder: &HolderHandle,
+    sealer: &Arc<Sealer>,
     peer: PublicKey,
     request: AttestationRequest,
 ) -> Option<Vec<u8>> {
@@ -64,17 +62,28 @@ async fn answer_request(
             });
             Some(codec::encode(&Ok::<_, Refusal>(())))
         }
-        AttestationRequest::Prove(request) => {
-            find_holder(context, request.volume_id, peer)?;
-            let replicas = context.replicas.clone();
-            Some(
-                run_blocking(move || {
-                    codec::encode(&build_limited_proofs(&replicas, request, MAX_ATTESTATION_POSITIONS))
-                })
-                .await,
-            )
+        AttestationRequest::Prove(request) => prove_chunks(context, peer, request, |proofs| proofs).await,
+        AttestationRequest::ProvePresealed { request, roots } => {
+            let sealer = sealer.clone();
+            let add_paths = move |proofs: Vec<ChunkProof>| {
+                let paths = sealer.build_preseal_paths(&roots, &proofs);
+                (proofs, paths)
+            };
+            prove_chunks(context, peer, request, add_paths).await
         }
     }
+}
+
+async fn prove_chunks<T: BorshSerialize>(
+    context: &NodeContext,
+    peer: PublicKey,
+    request: ChunkProofRequest,
+    build_response: impl FnOnce(Vec<ChunkProof>) -> T + Send + 'static,
+) -> Option<Vec<u8>> {
+    find_holder(context, request.volume_id, peer)?;
+    let replicas = context.replicas.clone();
+    let build_proofs = move || build_limited_proofs(&replicas, request, MAX_ATTESTATION_POSITIONS);
+    Some(run_blocking(move || codec::encode(&build_proofs().map(build_response))).await)
 }
 
 fn find_holder(context: &NodeContext, volume_id: VolumeId, peer: PublicKey) -> Option<OperatorId> {

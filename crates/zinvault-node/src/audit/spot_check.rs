@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use zinvault_holder::attestation::{MAX_REQUESTED_ROOTS, PresealEvidence};
 use zinvault_holder::audit::{CheckFailure, SpotCheck, SpotCheckKind};
 use zinvault_ledger::batch::MAX_DEMAND_POSITIONS;
 use zinvault_ledger::chunk_proof::ChunkProof;
@@ -44,13 +45,25 @@ pub(super) fn build_limited_proofs(
     replicas.build_chunk_proofs(request.volume_id, &request.version, &request.positions)?.ok_or(Refusal::NotStored)
 }
 
-/// Requests the proofs of `check` from its holder, and verifies them.
-pub(super) async fn run_check(context: &NodeContext, check: SpotCheck, timeout: Duration) -> Result<(), CheckFailure> {
+/// Requests the proofs of `check` from its holder, verifies them, and keeps only the preseals that they confirm.
+pub(super) async fn run_check(
+    context: &NodeContext,
+    check: &mut SpotCheck,
+    timeout: Duration,
+) -> Result<(), CheckFailure> {
     let request =
         ChunkProofRequest { volume_id: check.volume_id, version: check.version, positions: check.positions.clone() };
     let holder = context.chain.get_view().tip.state.get_operator(&check.holder_id).map(|holder| holder.keys);
     let peer = holder.ok_or_else(|| PeerError::invalid("the holder is no longer an operator"))?.transport_key;
+    let (mut preseals, mut paths) = (std::mem::take(&mut check.preseals), Vec::new());
     let proofs: Vec<ChunkProof> = match check.kind {
+        SpotCheckKind::Attestation { .. } if !preseals.is_empty() => {
+            let roots = preseals.iter().flat_map(|it| &it.roots).copied().take(MAX_REQUESTED_ROOTS).collect();
+            let request = AttestationRequest::ProvePresealed { request, roots };
+            let proofs;
+            (proofs, paths) = send_request(&context.network, peer, Protocol::Attestation, &request, timeout).await?;
+            proofs
+        }
         SpotCheckKind::Attestation { .. } => {
             send_request(&context.network, peer, Protocol::Attestation, &AttestationRequest::Prove(request), timeout)
                 .await?
@@ -65,11 +78,28 @@ pub(super) async fn run_check(context: &NodeContext, check: SpotCheck, timeout: 
     }
     let (network_id, seal_rounds) = (context.network_id, context.parameters().seal_rounds());
     let (holder_id, version) = (check.holder_id, check.version);
-    let find_error =
-        move |proof: ChunkProof| Some((proof.verify(&network_id, &holder_id, &version, seal_rounds).err()?, proof));
-    let Some((error, proof)) = run_blocking(move || proofs.into_iter().find_map(find_error)).await else {
-        return Ok(());
+    let verify_proofs = move || {
+        for proof in &proofs {
+            proof.verify(&network_id, &holder_id, &version, seal_rounds).map_err(|it| Box::new((it, proof.clone())))?;
+        }
+        let evidence = PresealEvidence {
+            network_id: &network_id,
+            holder_id: &holder_id,
+            seal_rounds,
+            proofs: &proofs,
+            paths: &paths,
+        };
+        preseals.retain(|preseal| evidence.confirms_preseal(preseal));
+        Ok::<_, Box<_>>(preseals)
     };
+    let (error, proof) = match run_blocking(verify_proofs).await {
+        Ok(confirmed) => {
+            check.preseals = confirmed;
+            return Ok(());
+        }
+        Err(failure) => *failure,
+    };
+    let check = check.clone();
     // The node may have missed an order, also while it waited for `proofs`.
     let (access, replicas) = (Access::wait_until_current(context, Reader::Public).await, context.replicas.clone());
     let report = run_blocking(move || build_report(&replicas, &access.ok()?, &check, proof)).await;
@@ -122,8 +152,15 @@ mod tests {
         let refuse_request = |_, _: ChunkProofRequest| async { codec::encode(&Err::<(), _>(Refusal::Withheld)) };
         let server = async move { serve_protocol(&network, Protocol::Audit, 1024, refuse_request).await };
         context.spawn_service("refusing holder", server);
-        let check = SpotCheck { kind: SpotCheckKind::Routine, volume_id: 0, holder_id, version, positions: vec![0] };
-        let result = run_check(context, check, Duration::from_secs(60)).await;
+        let mut check = SpotCheck {
+            kind: SpotCheckKind::Routine,
+            volume_id: 0,
+            holder_id,
+            version,
+            positions: vec![0],
+            preseals: Vec::new(),
+        };
+        let result = run_check(context, &mut check, Duration::from_secs(60)).await;
         assert_eq!(result.unwrap_err().cause, PeerError::Refused(Refusal::Withheld).to_string());
     }
 }

@@ -81,14 +81,13 @@ async fn acknowledge_deals(
     if !small_files.is_empty() {
         forward_to_standbys(ingest, peer, DealOffer { deals: verified_deals, ..*offer }, &small_files);
     }
-    ingest.sealer.preseal_small_files(SealerRole::Holder, &small_files);
-    ingest.stage_small_files(small_files).await?;
+    let presealed_root = ingest.stage_and_preseal_files(small_files).await?.filter(|_| !is_streamed);
     if is_streamed {
         drop(byte_permit);
         let route = ingest.holder.call_ingest(|holder| holder.plan_segment_route(Some(&peer), offer.volume_id));
         fetch_large_file(ingest, peer, offer.deals[0], route).await?;
     }
-    Ok(ingest.holder.call_ingest(|mut holder| holder.acknowledge_offer(&offer, &deal_ids)))
+    Ok(ingest.holder.call_ingest(|mut holder| holder.acknowledge_offer(&offer, &deal_ids, presealed_root)))
 }
 
 /// Sends the verified `offer` of the entry holder `sender` on to the standbys that this co-holder supplies.

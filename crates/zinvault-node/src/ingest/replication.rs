@@ -10,13 +10,13 @@ use futures::future::BoxFuture;
 use tokio::sync::oneshot;
 use zinvault_holder::Event;
 use zinvault_holder::ingest::{CoHolder, DealOffer, IngestAction, IngestEvent, OfferRefusal, UploadId};
-use zinvault_holder::sealing::SealerRole;
 use zinvault_ledger::codec;
 use zinvault_ledger::crypto::verify_signatures;
 use zinvault_ledger::deal::Deal;
 use zinvault_ledger::ids::VolumeId;
 use zinvault_ledger::records::{Acknowledgement, DealBatch};
 use zinvault_net::Protocol;
+use zinvault_seal::Hash;
 use zinvault_store::staging::{MAX_SMALL_FILE_SIZE, VerifiedSmallFile};
 use zinvault_wire::{ErrorCode, WireError};
 
@@ -58,8 +58,7 @@ impl Ingest {
         match action {
             IngestAction::StageUploads { group_id, upload_ids } => {
                 let files = self.list_small_files(&upload_ids);
-                self.sealer.preseal_small_files(SealerRole::Holder, &files);
-                let staging = async move { self.stage_small_files(files).await };
+                let staging = async move { self.stage_and_preseal_files(files).await };
                 vec![staging.map(move |result| Some(IngestEvent::UploadsStaged { group_id, result })).boxed()]
             }
             IngestAction::SendOffer { offer, upload_ids, requests } => {
@@ -92,6 +91,16 @@ impl Ingest {
                 Vec::new()
             }
         }
+    }
+
+    /// Does what a holder's acknowledgement of `files` waits for, and returns its presealed root.
+    pub(super) async fn stage_and_preseal_files(
+        &self,
+        files: Vec<VerifiedSmallFile>,
+    ) -> Result<Option<Hash>, WireError> {
+        let (root, result) =
+            tokio::join!(self.sealer.build_presealed_root(&files), self.stage_small_files(files.clone()));
+        result.map(|()| root)
     }
 
     /// Durably stages `files`. Those that are too large for the log have syncs of their own, which run in parallel.

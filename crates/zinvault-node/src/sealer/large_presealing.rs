@@ -7,9 +7,10 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
-use zinvault_holder::sealing::{PRESEALING_SALT, SealerRole, should_preseal};
+use zinvault_holder::sealing::SealerRole;
 use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::DealId;
+use zinvault_ledger::preseal::PRESEALING_SALT;
 use zinvault_seal::content::{SEGMENT_CHUNK_COUNT, count_segments};
 use zinvault_store::replica::SealedChunks;
 use zinvault_store::staging::{MAX_SMALL_FILE_SIZE, PresealedFile};
@@ -38,7 +39,7 @@ impl Sealer {
     pub fn preseal_large_file(self: &Arc<Self>, role: SealerRole, source: &Arc<IncomingFile>) {
         let (deal_id, mut files) = (source.deal.compute_id(), self.presealed_files.lock());
         let has_other = files.0.get(&deal_id).is_some_and(|it| *it.source_progress.borrow() != FileProgress::Failed);
-        if has_other || !should_preseal(self.parameters(), role, source.deal.size) {
+        if has_other || !self.should_preseal(role, source.deal.size) {
             return;
         }
         let (source_progress, file, cancellation) = (source.subscribe(), Default::default(), Default::default());

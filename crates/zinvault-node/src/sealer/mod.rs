@@ -11,6 +11,7 @@ mod maintenance;
 mod part;
 mod plaintext;
 mod pool;
+mod preseal_trees;
 mod presealing;
 mod refresh;
 mod salvage;
@@ -30,7 +31,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
-use zinvault_holder::sealing::list_sources;
+use zinvault_holder::sealing::{SealerRole, list_sources, should_preseal};
 use zinvault_ledger::chunk_proof::derive_seal_key;
 use zinvault_ledger::deal::{Deal, DealEntry};
 use zinvault_ledger::ids::{Height, OperatorId, VolumeId};
@@ -41,6 +42,7 @@ use zinvault_seal::SealKey;
 
 use self::large_presealing::PresealedFiles;
 use self::pool::SealingPool;
+use self::preseal_trees::PresealTrees;
 use self::presealing::PresealedPieces;
 pub(crate) use self::sealing_job::Progress;
 use crate::NodeContext;
@@ -55,6 +57,9 @@ pub(crate) struct Sealer {
     holder: Arc<HolderHandle>,
     pool: SealingPool,
     presealed_pieces: Mutex<PresealedPieces>,
+    /// Notifies its waiters whenever pieces have been presealed.
+    presealing_progress: tokio::sync::Notify,
+    preseal_trees: Mutex<PresealTrees>,
     presealed_files: Mutex<PresealedFiles>,
     /// One token for each running job.
     cancellations: Mutex<BTreeMap<VolumeId, CancellationToken>>,
@@ -79,6 +84,8 @@ impl Sealer {
             pool: SealingPool::start(context.config.threads.sealing.get())?,
             holder,
             presealed_pieces: Mutex::default(),
+            presealing_progress: Default::default(),
+            preseal_trees: Mutex::default(),
             presealed_files: Mutex::default(),
             cancellations: Mutex::default(),
             encoding_cancellation: Mutex::default(),
@@ -92,6 +99,11 @@ impl Sealer {
 
     fn parameters(&self) -> &Parameters {
         &self.context.genesis.parameters
+    }
+
+    /// Unlike [`Self::parameters`], those of the tip have the migrated ticket limit.
+    fn should_preseal(&self, role: SealerRole, size: u64) -> bool {
+        should_preseal(self.context.chain.get_view().tip.state.parameters(), role, size)
     }
 
     fn derive_seal_key(&self, entry: &DealEntry) -> SealKey {

@@ -75,9 +75,15 @@ impl SealingPool {
         work: F,
     ) -> impl Future<Output = T> + use<T, F> {
         let (work, result) = wrap_work(work);
+        self.queue_work(class, work);
+        result
+    }
+
+    /// Like [`Self::submit_work`], for `work` without a result.
+    pub fn queue_work(&self, class: WorkClass, work: impl FnOnce() + Send + 'static) {
+        let work = Box::new(move || drop(catch_unwind(AssertUnwindSafe(work))));
         self.shared.queues.lock().by_class[class as usize].push_back(work);
         self.shared.work_added.notify_one();
-        result
     }
 
     /// Like [`Self::submit_work`], for a thread that has nothing else to do.

@@ -1,24 +1,30 @@
-//! Seals small files into memory between their arrival and their block. See [`should_preseal`].
+//! Seals small files into memory between their arrival and their block. See [`zinvault_holder::sealing::should_preseal`].
 //!
 //! The unit is a *piece*: up to [`PIECE_CHUNK_COUNT`] chunks of one file, from a multiple of that number. A sealing job
 //! takes the pieces that are ready, and withdraws the others and seals them itself, so it never waits for this work.
+//! A holder's acknowledgement does wait for it briefly, in order to carry the root of the files' leaves.
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::time::Instant;
-use zinvault_holder::sealing::{PRESEALING_SALT, SealerRole, should_preseal};
+use zinvault_holder::attestation::PresealPath;
+use zinvault_holder::sealing::{SealerRole, WorkClass, find_preseal_timeout_ms};
+use zinvault_ledger::chunk_proof::ChunkProof;
 use zinvault_ledger::deal::Deal;
 use zinvault_ledger::ids::DealId;
-use zinvault_seal::{CHUNK_LENGTH, SealKey, count_chunks};
+use zinvault_ledger::preseal::PRESEALING_SALT;
+use zinvault_seal::{CHUNK_LENGTH, Hash, SealKey, count_chunks};
 use zinvault_store::replica::SealedChunks;
 use zinvault_store::staging::VerifiedSmallFile;
 
 use super::Sealer;
 use super::part::{PART_CHUNK_COUNT, Part};
 use super::pool::IdleClass;
+use super::preseal_trees::PresealTree;
 
 pub(super) const PIECE_CHUNK_COUNT: u64 = PART_CHUNK_COUNT as u64;
 pub(super) const PIECE_LENGTH: usize = PART_CHUNK_COUNT * CHUNK_LENGTH;
@@ -30,9 +36,12 @@ const LIFETIME_UNITS: u32 = 2;
 /// A deal, and the index in its file of a piece's first chunk.
 type PieceId = (DealId, u64);
 
+/// A holder's pieces precede a standby's, and each kind is in the order of arrival.
+type QueueKey = (SealerRole, u64);
+
 struct Piece {
     /// Its key in [`PresealedPieces::queue`], where it stays until a thread takes it.
-    sequence: u64,
+    queue_key: QueueKey,
     arrival_time: Instant,
     chunk_count: u64,
     sealed: Option<SealedChunks>,
@@ -41,27 +50,28 @@ struct Piece {
 #[derive(Default)]
 pub(super) struct PresealedPieces {
     pieces: HashMap<PieceId, Piece>,
-    queue: BTreeMap<u64, (PieceId, SealKey, Bytes)>,
+    queue: BTreeMap<QueueKey, (PieceId, SealKey, Bytes)>,
     next_sequence: u64,
     chunk_count: u64,
-    /// The calls of [`Sealer::preseal_next_part`] that are queued or running.
-    worker_count: usize,
+    /// The calls of [`Sealer::preseal_next_part`] that are queued or running: those for idle threads, and the urgent
+    /// ones, which have the priority of an upload while an acknowledgement waits for the next piece.
+    worker_counts: [usize; 2],
 }
 
 impl PresealedPieces {
-    fn add_file(&mut self, deal: &Deal, key: SealKey, content: &Bytes) {
+    fn add_file(&mut self, role: SealerRole, deal: &Deal, key: SealKey, content: &Bytes) {
         if self.chunk_count + count_chunks(deal.size) > MAX_CHUNK_COUNT {
             return;
         }
         let (deal_id, arrival_time) = (deal.compute_id(), Instant::now());
-        for start in (0..content.len()).step_by(PIECE_LENGTH) {
-            let (id, sequence) = ((deal_id, (start / CHUNK_LENGTH) as u64), self.next_sequence);
+        for start in (0..content.len().max(1)).step_by(PIECE_LENGTH) {
+            let (id, queue_key) = ((deal_id, (start / CHUNK_LENGTH) as u64), (role, self.next_sequence));
             if let Entry::Vacant(entry) = self.pieces.entry(id) {
                 let bytes = content.slice(start..content.len().min(start + PIECE_LENGTH));
                 let chunk_count = count_chunks(bytes.len() as u64);
-                entry.insert(Piece { sequence, arrival_time, chunk_count, sealed: None });
-                self.queue.insert(sequence, (id, key, bytes));
-                (self.next_sequence, self.chunk_count) = (sequence + 1, self.chunk_count + chunk_count);
+                entry.insert(Piece { queue_key, arrival_time, chunk_count, sealed: None });
+                self.queue.insert(queue_key, (id, key, bytes));
+                (self.next_sequence, self.chunk_count) = (self.next_sequence + 1, self.chunk_count + chunk_count);
             }
         }
     }
@@ -69,9 +79,15 @@ impl PresealedPieces {
     /// Removes a piece, and returns its chunks if they are sealed.
     pub fn take_piece(&mut self, id: &PieceId) -> Option<SealedChunks> {
         let piece = self.pieces.remove(id)?;
-        self.queue.remove(&piece.sequence);
+        self.queue.remove(&piece.queue_key);
         self.chunk_count -= piece.chunk_count;
         piece.sealed
+    }
+
+    /// Returns the arrival time of the next queued piece, if that is a holder's.
+    fn find_next_urgent_arrival(&self) -> Option<Instant> {
+        let (_, (id, ..)) = self.queue.first_key_value().filter(|((role, _), _)| *role == SealerRole::Holder)?;
+        Some(self.pieces.get(id)?.arrival_time)
     }
 
     /// Takes the oldest queued pieces that fill a part, and returns it with each one's id and number of chunks.
@@ -99,23 +115,70 @@ impl Sealer {
     /// Starts to preseal those of `files` for which that is useful.
     pub fn preseal_small_files(self: &Arc<Self>, role: SealerRole, files: &[VerifiedSmallFile]) {
         let mut presealed = self.presealed_pieces.lock();
-        for file in files.iter().filter(|file| should_preseal(self.parameters(), role, file.deal().size)) {
-            presealed.add_file(file.deal(), self.derive_deal_key(file.deal()), file.content());
+        for file in files.iter().filter(|file| self.should_preseal(role, file.deal().size)) {
+            presealed.add_file(role, file.deal(), self.derive_deal_key(file.deal()), file.content());
         }
-        while presealed.worker_count < self.pool.thread_count().min(presealed.queue.len()) {
-            presealed.worker_count += 1;
-            self.queue_presealing();
+        self.start_workers(&mut presealed, true);
+        self.start_workers(&mut presealed, false);
+    }
+
+    /// Preseals `files` as a holder, and returns the root for their acknowledgement if it is ready in time.
+    pub async fn build_presealed_root(self: &Arc<Self>, files: &[VerifiedSmallFile]) -> Option<Hash> {
+        self.preseal_small_files(SealerRole::Holder, files);
+        let timeout = self.find_preseal_timeout().filter(|_| !files.is_empty())?;
+        // Behind a backlog, each acknowledgement would wait in vain.
+        let start_time = self.presealed_pieces.lock().find_next_urgent_arrival().unwrap_or_else(Instant::now);
+        let tree = tokio::time::timeout_at(start_time + timeout, self.collect_leaves(files)).await.ok()??;
+        Some(self.preseal_trees.lock().add_tree(tree))
+    }
+
+    /// Builds, for each of `proofs`, the path of its chunk to one of the presealed `roots`.
+    pub fn build_preseal_paths(&self, roots: &[Hash], proofs: &[ChunkProof]) -> Vec<Option<PresealPath>> {
+        let trees = self.preseal_trees.lock();
+        proofs.iter().map(|proof| trees.build_path(roots, proof)).collect()
+    }
+
+    fn find_preseal_timeout(&self) -> Option<Duration> {
+        find_preseal_timeout_ms(&self.context.chain.get_view()).map(Duration::from_millis)
+    }
+
+    /// Waits for all pieces of `files`. Returns `None` if one is not being presealed.
+    async fn collect_leaves(&self, files: &[VerifiedSmallFile]) -> Option<PresealTree> {
+        let mut tree = PresealTree::default();
+        for deal in files.iter().map(VerifiedSmallFile::deal) {
+            let deal_id = deal.compute_id();
+            for first_index in (0..count_chunks(deal.size)).step_by(PART_CHUNK_COUNT) {
+                loop {
+                    let progress = self.presealing_progress.notified();
+                    if let Some(sealed) = &self.presealed_pieces.lock().pieces.get(&(deal_id, first_index))?.sealed {
+                        break tree.push_leaves(deal_id, &sealed.leaves);
+                    }
+                    progress.await;
+                }
+            }
+        }
+        Some(tree)
+    }
+
+    /// Adds workers up to one for each thread and queued piece.
+    fn start_workers(self: &Arc<Self>, presealed: &mut PresealedPieces, is_urgent: bool) {
+        let arrival = presealed.find_next_urgent_arrival().zip(self.find_preseal_timeout());
+        if is_urgent && arrival.is_none_or(|(arrival_time, timeout)| timeout <= arrival_time.elapsed()) {
+            return;
+        }
+        let worker_count = &mut presealed.worker_counts[usize::from(is_urgent)];
+        for _ in 0..(self.pool.thread_count() - *worker_count).min(presealed.queue.len()) {
+            *worker_count += 1;
+            let sealer = Arc::downgrade(self);
+            let work = move || drop(sealer.upgrade().inspect(|sealer| sealer.preseal_next_part(is_urgent)));
+            match is_urgent {
+                true => self.pool.queue_work(WorkClass::Upload, work),
+                false => self.pool.queue_idle_work(IdleClass::SmallFiles, work),
+            }
         }
     }
 
-    fn queue_presealing(self: &Arc<Self>) {
-        let sealer = Arc::downgrade(self);
-        self.pool.queue_idle_work(IdleClass::SmallFiles, move || {
-            sealer.upgrade().inspect(|sealer| sealer.preseal_next_part());
-        });
-    }
-
-    fn preseal_next_part(self: &Arc<Self>) {
+    fn preseal_next_part(self: &Arc<Self>, is_urgent: bool) {
         let (part, pieces) = self.presealed_pieces.lock().take_part();
         let SealedChunks { chunks, leaves } = part.seal(self, PRESEALING_SALT);
         let (mut presealed, mut start) = (self.presealed_pieces.lock(), 0);
@@ -127,17 +190,15 @@ impl Sealer {
                 piece.sealed = Some(SealedChunks { chunks, leaves });
             }
         }
-        if presealed.queue.is_empty() {
-            presealed.worker_count -= 1;
-        } else {
-            self.queue_presealing();
-        }
+        presealed.worker_counts[usize::from(is_urgent)] -= 1;
+        self.start_workers(&mut presealed, is_urgent);
+        self.presealing_progress.notify_waiters();
     }
 
     #[cfg(test)]
     pub(super) async fn wait_for_presealing(&self) {
-        while self.presealed_pieces.lock().worker_count > 0 {
-            tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+        while self.presealed_pieces.lock().worker_counts != [0; 2] {
+            tokio::time::sleep(Duration::from_millis(5)).await;
         }
     }
 }
@@ -148,6 +209,7 @@ pub(super) async fn remove_stale_work(sealer: Arc<Sealer>) -> anyhow::Result<()>
         let start_time = Instant::now();
         tokio::time::sleep(sealer.context.time_unit() * LIFETIME_UNITS).await;
         sealer.presealed_pieces.lock().remove_older_pieces(start_time);
+        sealer.preseal_trees.lock().remove_older_trees(start_time);
         let sealer = sealer.clone();
         crate::run_blocking(move || sealer.remove_stale_presealed_files()).await;
     }
@@ -156,7 +218,6 @@ pub(super) async fn remove_stale_work(sealer: Arc<Sealer>) -> anyhow::Result<()>
 #[cfg(test)]
 mod tests {
     use zinvault_ledger::ids::AccountId;
-    use zinvault_seal::Hash;
 
     use super::*;
 
@@ -167,10 +228,10 @@ mod tests {
         for sequence in 0..100 {
             let (account_id, file_id, sha256, size) = (AccountId([0; 32]), Hash::ZERO, Hash::ZERO, 1 << 20);
             let deal = Deal { account_id, file_id, sha256, size, sequence, expiry_tick: 0, catalog_entry: None };
-            (0..2).for_each(|_| presealed.add_file(&deal, key, &content));
+            (0..2).for_each(|_| presealed.add_file(SealerRole::Holder, &deal, key, &content));
         }
         assert_eq!((presealed.chunk_count, presealed.queue.len() as u64), (MAX_CHUNK_COUNT, 64 * 8));
-        presealed.remove_older_pieces(Instant::now() + std::time::Duration::from_secs(1));
+        presealed.remove_older_pieces(Instant::now() + Duration::from_secs(1));
         assert_eq!((presealed.chunk_count, presealed.pieces.len(), presealed.queue.len()), (0, 0, 0));
     }
 }

@@ -1,9 +1,11 @@
 //! Runs copy jobs on real stores, for forks that a test chain builds.
 
 use bytes::Bytes;
-use zinvault_holder::sealing::{PRESEALING_SALT, SealerRole};
+use zinvault_holder::attestation::{PresealCheck, PresealEvidence};
+use zinvault_holder::sealing::SealerRole;
 use zinvault_ledger::batch::{Batch, VerifiedBatch};
 use zinvault_ledger::chunk_proof::ReplicaVersion;
+use zinvault_ledger::preseal::PRESEALING_SALT;
 use zinvault_seal::Hash;
 use zinvault_seal::content::{SEGMENT_CHUNK_COUNT, SEGMENT_LENGTH, count_segments};
 use zinvault_store::staging::VerifiedSmallFile;
@@ -87,6 +89,7 @@ async fn only_the_pieces_with_tickets_are_sealed_after_the_block() {
     }
     fixture.sealer.preseal_small_files(SealerRole::Holder, &files);
     fixture.sealer.wait_for_presealing().await;
+    let roots = vec![fixture.sealer.build_presealed_root(&files).await.unwrap()];
     let challenge = Hash([1; 32]);
     let (Progress { version, .. }, sealed_count) = fixture.seal_fork(&Vec::from_iter(&uploads), challenge).await;
     // The 512 tickets end in the third file's fourth piece, and the file of five chunks was not presealed.
@@ -96,6 +99,19 @@ async fn only_the_pieces_with_tickets_are_sealed_after_the_block() {
     for (deal_index, entry) in version.deals().iter_from(0) {
         (0..count_segments(entry.size)).for_each(|index| drop(version.read_segment(deal_index, index).unwrap()));
     }
+
+    // The root proves every file that was presealed, including the chunks that have since become tickets.
+    let sealer = &fixture.sealer;
+    let is_confirmed = |(_, entry): (u32, &DealEntry)| {
+        let proofs = version.build_chunk_proofs(6, &[entry.first_chunk, entry.end_chunk() - 1]).unwrap();
+        let paths = sealer.build_preseal_paths(&roots, &proofs);
+        let (network_id, holder_id) = (&sealer.context.network_id, &sealer.operator_id);
+        let preseal =
+            PresealCheck { id: Hash::ZERO, positions: entry.first_chunk..entry.end_chunk(), roots: roots.clone() };
+        PresealEvidence { network_id, holder_id, seal_rounds: 1, proofs: &proofs, paths: &paths }
+            .confirms_preseal(&preseal)
+    };
+    assert_eq!(Vec::from_iter(version.deals().iter_from(0).map(is_confirmed)), [true, true, true, true, false, true]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -5,7 +5,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use zinvault_holder::sealing::{PRESEALING_SALT, WorkClass};
+use zinvault_holder::sealing::WorkClass;
+use zinvault_ledger::preseal::PRESEALING_SALT;
 use zinvault_seal::{CHUNK_LENGTH, Chunk, Hash};
 use zinvault_store::StoreResult;
 use zinvault_store::replica::{SealedChunks, VersionWriter};

@@ -40,6 +40,8 @@ pub enum HolderStrategy {
     DropMostUploads,
     /// As an entry holder, says that it is busy for every batch with a deal of half of the accounts
     RefuseAccounts,
+    /// Acknowledges with a made-up presealed root, seals later, and attests other members unchecked
+    FakePreseals,
 }
 
 /// The members are divided evenly among `strategies`.
@@ -60,6 +62,9 @@ impl DishonestHolders {
         for index in list_members(HolderStrategy::OmitChunks) {
             simulation.world.nodes[index].inbound_filter =
                 |it| !matches!(it, Message::Batch(batch) if !matches!(**batch, Batch::Deals(_)));
+        }
+        for index in list_members(HolderStrategy::FakePreseals) {
+            simulation.world.nodes[index].sealing_log.fakes_preseals = true;
         }
         let saboteur_indices = list_members(HolderStrategy::SabotageRepairs);
         if let Some(&first) = saboteur_indices.first() {

@@ -1,27 +1,45 @@
 //! Checks each final block against what the simulated holders really have and really did.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use zinvault_consensus::ChainBlock;
+use zinvault_ledger::batch::Batch;
+use zinvault_ledger::block::TicketKind;
+use zinvault_ledger::chunk_proof::ReplicaVersion;
+use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::{Height, OperatorId, VolumeId};
 use zinvault_ledger::outcome::Outcome;
 use zinvault_ledger::parity::SHARD_COUNT;
-use zinvault_ledger::saved::Saved;
+use zinvault_ledger::saved::{RecordedSeal, Saved};
 use zinvault_ledger::state::State;
 use zinvault_ledger::volume::{Replica, Volume};
+use zinvault_seal::Hash;
 
 use crate::report::Property;
 use crate::simulation::Actor;
 use crate::world::World;
+
+/// The height of a seal record or a presealed root, the positions that it covers, and whether it is not a made-up root.
+type Claim = (Height, Range<u64>, bool);
 
 /// Runs while `World::final_state` is still the state of the block's parent.
 #[derive(Default)]
 pub(super) struct LedgerCheck {
     /// The longest sealed chunk count among the final seal records, by volume, operator and height.
     sealed_counts: BTreeMap<(VolumeId, OperatorId, Height), u64>,
+    /// The roots of the final seal records.
+    recorded_roots: BTreeSet<Hash>,
+    /// By volume and operator, oldest first.
+    claims: BTreeMap<(VolumeId, OperatorId), Vec<Claim>>,
     recorded_deal_count: usize,
     released_deal_count: u32,
+    saved_deal_count: u64,
+    /// Summed over the saved deals, from their blocks: the blocks to the last seal, and the blocks and time to `Saved`.
+    saving_sums: [u64; 3],
+    /// The blocks with deals, and those among them that an upload ticket has won.
+    upload_block_counts: (u64, u64),
 }
 
 impl LedgerCheck {
@@ -29,21 +47,93 @@ impl LedgerCheck {
     /// all three must really have sealed it.
     fn check_saved(&self, world: &mut World, saved: &Saved) {
         let [first, second, third] = saved.seals.map(|seal| seal.operator_id);
-        let are_recorded = saved.seals.iter().all(|seal| {
-            let sealed_count = self.sealed_counts.get(&(saved.volume_id, seal.operator_id, seal.height));
-            sealed_count.is_some_and(|&count| count >= saved.saved_chunk_count)
+        let get_node = |seal: &RecordedSeal| &world.nodes[world.get_operator_index(&seal.operator_id)];
+        let has_honest_holder = saved.seals.iter().any(|seal| get_node(seal).is_honest);
+        let (volume_id, chunk_count) = (saved.volume_id, saved.saved_chunk_count);
+        let is_record = |seal: &RecordedSeal| self.recorded_roots.contains(&seal.replica_root);
+        let are_recorded = saved.seals.iter().all(|seal| match is_record(seal) {
+            true => {
+                self.sealed_counts.get(&(volume_id, seal.operator_id, seal.height)).is_some_and(|it| *it >= chunk_count)
+            }
+            false => self.count_claimed_chunks(volume_id, seal, has_honest_holder) >= chunk_count,
+        });
+        let are_sealed = saved.seals.iter().all(|seal| match is_record(seal) {
+            true => get_node(seal).sealing_log.has_sealed(volume_id, &seal.replica_root, chunk_count),
+            false => get_node(seal).sealing_log.has_sealed_prefix(volume_id, chunk_count),
         });
         if first == second || second == third || first == third || !are_recorded {
             world.report_violation(Property::Receipt, format!("three recorded copies do not back {saved:?}"));
         }
-        let holders =
-            saved.seals.map(|seal| (&world.nodes[world.get_operator_index(&seal.operator_id)], seal.replica_root));
-        if holders.iter().any(|(node, _)| node.is_honest)
-            && !holders
-                .iter()
-                .all(|(node, root)| node.sealing_log.has_sealed(saved.volume_id, root, saved.saved_chunk_count))
-        {
+        if has_honest_holder && !are_sealed {
             world.report_violation(Property::Receipt, format!("a holder has not sealed all chunks of {saved:?}"));
+        }
+    }
+
+    fn record_seal(&mut self, volume_id: VolumeId, operator_id: OperatorId, height: Height, version: &ReplicaVersion) {
+        let count = self.sealed_counts.entry((volume_id, operator_id, height)).or_default();
+        *count = version.sealed_chunk_count.max(*count);
+        self.recorded_roots.insert(version.replica_root);
+        self.claims.entry((volume_id, operator_id)).or_default().push((height, 0..version.sealed_chunk_count, true));
+    }
+
+    /// Counts the volume's first chunks that the operator of `seal` has claimed up to the height of `seal`.
+    fn count_claimed_chunks(&self, volume_id: VolumeId, seal: &RecordedSeal, requires_truth: bool) -> u64 {
+        let claims = self.claims.get(&(volume_id, seal.operator_id)).into_iter().flatten();
+        let claims = claims.filter(|(height, _, is_true)| *height <= seal.height && (*is_true || !requires_truth));
+        let recorded_count = claims.clone().filter(|it| it.1.start == 0).map(|it| it.1.end).max().unwrap_or(0);
+        claims.fold(
+            recorded_count,
+            |count, (_, positions, _)| if positions.start <= count { count.max(positions.end) } else { count },
+        )
+    }
+
+    fn measure_saving(&mut self, parent: &State, block: &ChainBlock) {
+        let (header, has_deals) = (block.header(), !block.applied.appended.is_empty());
+        self.upload_block_counts.0 += u64::from(has_deals);
+        self.upload_block_counts.1 += u64::from(has_deals && block.block.ticket.kind == TicketKind::Upload);
+        let mut saved_counts = BTreeMap::new();
+        for outcome in &block.applied.outcomes {
+            let Outcome::Saved(saved) = outcome else { continue };
+            let start = saved_counts.insert(saved.volume_id, saved.saved_chunk_count).unwrap_or(0);
+            let appends = parent.get_volume(saved.volume_id).into_iter().flat_map(|volume| &volume.appends);
+            for append in appends.filter(|it| (start..saved.saved_chunk_count).contains(&it.first_chunk)) {
+                let (deal_count, duration_ms) =
+                    (append.deal_ids.len() as u64, header.timestamp_ms - append.first_recorded_ms);
+                let values =
+                    [saved.seal_height().saturating_sub(append.height), header.height - append.height, duration_ms];
+                self.saved_deal_count += deal_count;
+                self.saving_sums.iter_mut().zip(values).for_each(|(sum, value)| *sum += value * deal_count);
+            }
+        }
+    }
+
+    /// Reads from the batches of `block`, and not from the state, which of its deals each holder has presealed.
+    fn record_presealed_claims(&mut self, world: &World, block: &ChainBlock) {
+        for appended in &block.applied.appended {
+            let mut entries = appended.entries.iter().peekable();
+            for batch in block
+                .batches
+                .iter()
+                .filter_map(|it| if let Batch::Deals(batch) = it.batch() { Some(batch) } else { None })
+            {
+                let is_in_batch = |entry: &&DealEntry| {
+                    let mut deals = batch.list_acknowledged_deals();
+                    batch.volume_id == appended.volume_id
+                        && (entry.is_attached_entry()
+                            || deals.any(|it| it.deal.compute_id() == entry.compute_deal_id()))
+                };
+                let Some(first) = entries.next_if(is_in_batch) else { continue };
+                let last = std::iter::from_fn(|| entries.next_if(is_in_batch)).last().unwrap_or(first);
+                for holder in &batch.acknowledgements {
+                    let sealing_log = &world.nodes[world.get_operator_index(&holder.operator_id)].sealing_log;
+                    let build_claim =
+                        |root| (first.height, first.first_chunk..last.end_chunk(), sealing_log.has_presealed(&root));
+                    self.claims
+                        .entry((batch.volume_id, holder.operator_id))
+                        .or_default()
+                        .extend(holder.presealed_root.map(build_claim));
+                }
+            }
         }
     }
 }
@@ -124,7 +214,7 @@ impl Actor for LedgerCheck {
         for volume in world.final_state.clone().list_volumes().filter(|volume| volume.saved_prefix.chunk_count > 0) {
             for &Replica { operator_id, version, .. } in volume.holders() {
                 let (index, chunk_count) = (world.get_operator_index(&operator_id), version.sealed_chunk_count);
-                self.sealed_counts.insert((volume.id, operator_id, 0), chunk_count);
+                self.record_seal(volume.id, operator_id, 0, &version);
                 world.nodes[index].sealing_log.record_version(volume.id, version.replica_root, chunk_count);
             }
         }
@@ -133,12 +223,13 @@ impl Actor for LedgerCheck {
     fn handle_final_block(&mut self, world: &mut World, block: &Arc<ChainBlock>) {
         let (header, state) = (block.header(), block.state());
         check_ticket(world, block);
+        self.record_presealed_claims(world, block);
+        self.measure_saving(&world.final_state, block);
         let mut expected_credits = world.final_state.supply();
         for outcome in &block.applied.outcomes {
             match *outcome {
                 Outcome::SealRecorded { volume_id, operator_id, version } => {
-                    let count = self.sealed_counts.entry((volume_id, operator_id, header.height)).or_default();
-                    *count = version.sealed_chunk_count.max(*count);
+                    self.record_seal(volume_id, operator_id, header.height, &version);
                 }
                 Outcome::Saved(ref saved) => self.check_saved(world, saved),
                 Outcome::ParityStarted { group_id, .. } => check_parity(world, state, group_id),
@@ -178,5 +269,12 @@ impl Actor for LedgerCheck {
     fn finish_run(&mut self, world: &mut World) {
         let released_share = f64::from(self.released_deal_count) / self.recorded_deal_count.max(1) as f64;
         world.metrics.extra_figures.insert("released_deal_share", released_share);
+        let [seal_blocks, saved_blocks, saved_ms] =
+            self.saving_sums.map(|sum| sum as f64 / self.saved_deal_count.max(1) as f64);
+        let (block_count, upload_ticket_count) = self.upload_block_counts;
+        world.metrics.set_figure("mean_blocks_to_seal", seal_blocks);
+        world.metrics.set_figure("mean_blocks_to_saved", saved_blocks);
+        world.metrics.set_figure("mean_time_to_saved_s", saved_ms / 1e3);
+        world.metrics.set_figure("mean_upload_ticket_share", upload_ticket_count as f64 / block_count.max(1) as f64);
     }
 }

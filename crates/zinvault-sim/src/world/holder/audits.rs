@@ -19,6 +19,7 @@ const SCAN_BYTES_PER_MS: u64 = 200_000;
 /// The time to read the chunk proofs of one check or answer.
 const PROOF_READ_MS: u64 = 3;
 const PROOF_BYTES: u64 = 1_700;
+const PRESEAL_PATH_BYTES: u64 = 340;
 const ANNOUNCEMENT_BYTES: u64 = 100;
 
 impl World {
@@ -45,9 +46,11 @@ impl World {
             && self.nodes[index].sealing_log.has_chunks(volume_id, positions)
     }
 
-    pub(super) fn run_spot_check(&mut self, index: NodeIndex, check: SpotCheck, timeout_ms: u64) {
+    pub(super) fn run_spot_check(&mut self, index: NodeIndex, mut check: SpotCheck, timeout_ms: u64) {
         let holder = self.get_operator_index(&check.holder_id);
-        let proof_bytes = check.positions.len() as u64 * PROOF_BYTES;
+        let path_bytes = if check.preseals.is_empty() { 0 } else { PRESEAL_PATH_BYTES };
+        let proof_bytes = check.positions.len() as u64 * (PROOF_BYTES + path_bytes);
+        check.preseals.retain(|preseal| self.has_preseal_trees(holder, &preseal.roots));
         let response_ms = self
             .can_exchange(index, holder)
             .then(|| self.send_bytes(holder, index, StreamKind::Attestation, proof_bytes))

@@ -27,7 +27,7 @@ const RECORD_BYTES: u64 = 212;
 /// A client's request that the entry holder has not answered.
 pub(super) struct PendingUpload {
     deal_id: DealId,
-    sequence: u32,
+    deal: KeyedDeal,
     actor: usize,
 }
 
@@ -80,8 +80,7 @@ impl World {
         })?;
         let (actor, is_streamed) = (self.current_actor, deal.deal.size > get_max_inline_size(&self.final_state));
         if let (Destination::Volume(volume_id), Some(process)) = (destination, self.get_holder_process(index)) {
-            let (deal_id, sequence) = (deal.deal.compute_id(), deal.deal.sequence);
-            process.uploads.insert(token, PendingUpload { deal_id, sequence, actor });
+            process.uploads.insert(token, PendingUpload { deal_id: deal.deal.compute_id(), deal, actor });
             let event = IngestEvent::UploadReceived { upload_id: token, deal, volume_id, is_streamed };
             self.deliver_holder_event(index, Event::Ingest(event));
         }
@@ -104,9 +103,11 @@ impl World {
     pub(super) fn perform_ingest_action(&mut self, index: NodeIndex, action: IngestAction) {
         let Some(process) = self.get_holder_process(index) else { return };
         match action {
-            IngestAction::StageUploads { group_id, .. } => {
-                let event = Event::Ingest(IngestEvent::UploadsStaged { group_id, result: Ok(()) });
-                self.schedule_holder_event(index, STAGING_DURATION_MS, event);
+            IngestAction::StageUploads { group_id, upload_ids } => {
+                let deals = Vec::from_iter(upload_ids.iter().map(|upload_id| process.uploads[upload_id].deal));
+                let (delay_ms, presealed_root) = self.build_presealed_root(index, &deals);
+                let event = Event::Ingest(IngestEvent::UploadsStaged { group_id, result: Ok(presealed_root) });
+                self.schedule_holder_event(index, STAGING_DURATION_MS.max(delay_ms), event);
             }
             IngestAction::SendOffer { offer, requests, .. } => {
                 let sender_process_id = process.id;
@@ -118,7 +119,7 @@ impl World {
             }
             IngestAction::AcceptUploads { batch, upload_ids, .. } => {
                 let sequences: Vec<_> =
-                    upload_ids.iter().map(|upload_id| process.uploads[upload_id].sequence).collect();
+                    upload_ids.iter().map(|upload_id| process.uploads[upload_id].deal.deal.sequence).collect();
                 self.nodes[index].disk.files.staged_deals.extend(sequences);
                 let result = self.call_engine(index, |engine, now_ms| engine.submit_batch(now_ms, batch));
                 let result = result.unwrap_or(Ok(())).map_err(|error| WireError::new(ErrorCode::Unavailable, error));
@@ -199,25 +200,29 @@ impl World {
     pub(super) fn receive_offer(&mut self, index: NodeIndex, request: OfferRequest) {
         let OfferRequest { sender, sender_process_id, offer_id, offer } = request;
         let sender_key = self.nodes[sender].peer_id;
-        let result = self.call_holder(index, |holder, now_ms| {
-            let mut ingest = holder.access_ingest(now_ms);
-            let deal_ids = ingest.reserve_offer(&sender_key, &offer)?;
-            let acknowledgement = ingest.acknowledge_offer(&offer, &deal_ids);
-            deal_ids.iter().flatten().for_each(|deal_id| ingest.release_reservation(deal_id));
-            Ok(acknowledgement)
-        });
+        let result =
+            self.call_holder(index, |holder, now_ms| holder.access_ingest(now_ms).reserve_offer(&sender_key, &offer));
         let Some(result) = result else { return };
-        if let Ok(acknowledgement) = &result {
-            let accepted = offer.deals.iter().enumerate().filter(|(index, _)| acknowledgement.is_accepted(*index));
-            let accepted = DealOffer { deals: accepted.map(|(_, keyed)| *keyed).collect(), ..*offer };
+        let mut duration_ms = STAGING_DURATION_MS;
+        let result = result.map_err(OfferRefusal::from).map(|deal_ids| {
+            let accepted = offer.deals.iter().zip(&deal_ids).filter_map(|(keyed, deal_id)| deal_id.and(Some(*keyed)));
+            let accepted = DealOffer { deals: accepted.collect(), ..*offer };
             self.nodes[index].disk.files.staged_deals.extend(accepted.deals.iter().map(|keyed| keyed.deal.sequence));
-            self.preseal_files(index, SealerRole::Holder, &accepted.deals);
+            let (delay_ms, presealed_root) = self.build_presealed_root(index, &accepted.deals);
+            duration_ms = duration_ms.max(delay_ms);
             self.forward_to_standbys(index, &sender_key, &accepted);
-        }
+            let acknowledgement = self.call_holder(index, |holder, now_ms| {
+                let mut ingest = holder.access_ingest(now_ms);
+                let acknowledgement = ingest.acknowledge_offer(&offer, &deal_ids, presealed_root);
+                deal_ids.iter().flatten().for_each(|deal_id| ingest.release_reservation(deal_id));
+                acknowledgement
+            });
+            acknowledgement.expect("the holder has just reserved the offer")
+        });
         if let Some(delay_ms) = self.send_bytes(index, sender, StreamKind::Ingest, RECORD_BYTES) {
             let input = HolderInput::Event(Box::new(Event::Ingest(IngestEvent::OfferAnswered { offer_id, result })));
             let answer = WorldEvent::Holder { index: sender, process_id: sender_process_id, input };
-            self.events.schedule(STAGING_DURATION_MS + delay_ms, answer);
+            self.events.schedule(duration_ms + delay_ms, answer);
         }
     }
 }

@@ -1,9 +1,12 @@
 //! The files that a node seals between their arrival and their block, with the rate that its tasks leave.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use zinvault_holder::sealing::{SealerRole, should_preseal};
+use zinvault_holder::ingest::get_max_inline_size;
+use zinvault_holder::sealing::{SealerRole, find_preseal_timeout_ms, should_preseal};
+use zinvault_ledger::codec::hash_value;
 use zinvault_ledger::records::KeyedDeal;
+use zinvault_seal::Hash;
 
 use crate::world::{NodeIndex, World};
 
@@ -12,6 +15,8 @@ const LIFETIME_UNITS: u64 = 3;
 
 struct PresealedFile {
     arrival_ms: u64,
+    /// Whether the node is a holder of it, and an acknowledgement may wait for it.
+    is_urgent: bool,
     size: u64,
     sealed_bytes: u64,
 }
@@ -20,8 +25,10 @@ struct PresealedFile {
 #[derive(Default)]
 pub(super) struct Presealing {
     files: BTreeMap<u32, PresealedFile>,
-    /// The files that are not completely sealed, oldest first.
+    /// The files that are not completely sealed: the urgent ones and then the others, each oldest first.
     queue: VecDeque<u32>,
+    /// The presealed roots of this process's acknowledgements.
+    roots: BTreeSet<Hash>,
     /// The time up to which the progress has been counted.
     update_ms: u64,
     /// The rate that the tasks have left since then.
@@ -57,9 +64,52 @@ impl World {
         for deal in deals.iter().map(|keyed| keyed.deal).filter(|deal| should_preseal(&parameters, role, deal.size)) {
             presealing.files.entry(deal.sequence).or_insert_with(|| {
                 presealing.queue.push_back(deal.sequence);
-                PresealedFile { arrival_ms: now_ms, size: deal.size, sealed_bytes: 0 }
+                let is_urgent = role == SealerRole::Holder && !parameters.is_bulk_file(deal.size);
+                PresealedFile { arrival_ms: now_ms, is_urgent, size: deal.size, sealed_bytes: 0 }
             });
         }
+        let Presealing { files, queue, .. } = presealing;
+        queue.make_contiguous().sort_by_key(|sequence| files.get(sequence).is_some_and(|file| !file.is_urgent));
+    }
+
+    /// Preseals `deals` as a holder. Returns how long their acknowledgement waits for that, and the root that it carries.
+    pub(super) fn build_presealed_root(&mut self, index: NodeIndex, deals: &[KeyedDeal]) -> (u64, Option<Hash>) {
+        self.preseal_files(index, SealerRole::Holder, deals);
+        let (now_ms, node) = (self.now_ms(), &self.nodes[index]);
+        let Some(view) = node.get_view().cloned() else { return (0, None) };
+        let root = hash_value("simulated-preseal", &(index as u64, deals));
+        if node.sealing_log.fakes_preseals {
+            return (0, find_preseal_timeout_ms(&view).map(|_| root));
+        }
+        // A holder's files share the threads with its running tasks.
+        let min_bytes_per_ms = node.sealing_rate / 2_000;
+        let is_inline = deals.iter().all(|keyed| keyed.deal.size <= get_max_inline_size(&view.tip.state));
+        let (Some(timeout_ms), Some(process)) =
+            (find_preseal_timeout_ms(&view).filter(|_| is_inline), self.get_holder_process(index))
+        else {
+            return (0, None);
+        };
+        let Presealing { files, queue, bytes_per_ms, .. } = &process.presealing;
+        if !deals.iter().all(|keyed| files.contains_key(&keyed.deal.sequence)) {
+            return (0, None);
+        }
+        let queued_files = queue.iter().filter_map(|sequence| files.get(sequence)).filter(|file| file.is_urgent);
+        let start_ms = queued_files.clone().next().map_or(now_ms, |file| file.arrival_ms);
+        let remaining_ms = (start_ms + timeout_ms).saturating_sub(now_ms);
+        let duration_ms = queued_files.map(|file| file.size - file.sealed_bytes).sum::<u64>()
+            / min_bytes_per_ms.max(*bytes_per_ms).max(1);
+        if duration_ms > remaining_ms {
+            return (remaining_ms, None);
+        }
+        process.presealing.roots.insert(root);
+        self.nodes[index].sealing_log.record_presealed_root(root);
+        (duration_ms, Some(root))
+    }
+
+    /// Returns whether the process of node `index` has the trees of all `roots`.
+    pub(super) fn has_preseal_trees(&self, index: NodeIndex, roots: &[Hash]) -> bool {
+        let process = self.nodes[index].process.as_ref().and_then(|process| process.holder.as_ref());
+        process.is_some_and(|process| roots.iter().all(|root| process.presealing.roots.contains(root)))
     }
 
     /// Removes the files with `sequences`, and returns how many of their bytes are sealed.
