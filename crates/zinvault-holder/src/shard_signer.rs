@@ -10,11 +10,12 @@ use crate::Action;
 use crate::context::Context;
 use crate::outbox::Outbox;
 
-/// Computes both shards of a group, and stages one of them.
+/// Computes all shards of a group, and stages one of them.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct EncodingTask {
     pub group_hash: Hash,
     pub members: Vec<GroupMember>,
+    pub shard_count: usize,
     /// The shard that the operator will hold.
     pub shard_index: usize,
     /// That of the shard's deal.
@@ -31,6 +32,7 @@ impl EncodingTask {
         Self {
             group_hash: group.hash,
             members: group.members.clone(),
+            shard_count: group.count_shards(),
             shard_index,
             sequence: group.first_sequence.saturating_add(shard_index as u32),
             expiry_tick: state.tick().saturating_add(state.parameters().to_ticks(lifetime_ms)),
@@ -38,7 +40,6 @@ impl EncodingTask {
     }
 }
 
-#[derive(Clone, Copy)]
 enum Status {
     Waiting { start_ms: u64 },
     Running,
@@ -47,13 +48,14 @@ enum Status {
 
 #[derive(Default)]
 pub(crate) struct ShardSigner {
-    /// The last assignment, by group hash and shard index. It outlasts a reorg that removes it for a moment.
-    assignment: Option<((Hash, usize), Status)>,
+    /// The last assignment, by group hash, shard index and shard count. It outlasts a reorg that removes it for a moment.
+    assignment: Option<((Hash, usize, usize), Status)>,
 }
 
 impl ShardSigner {
     pub fn handle_result(&mut self, context: &Context, task: &EncodingTask, result: Result<ShardDigests, String>) {
-        let current = self.assignment.as_mut().filter(|(key, _)| *key == (task.group_hash, task.shard_index));
+        let task_key = (task.group_hash, task.shard_index, task.shard_count);
+        let current = self.assignment.as_mut().filter(|(key, _)| *key == task_key);
         let Some((_, status)) = current else { return };
         *status = result.map(Status::Finished).unwrap_or_else(|error| {
             tracing::warn!(group_hash = %task.group_hash, "cannot compute the parity shards: {error}");
@@ -68,16 +70,19 @@ impl ShardSigner {
             group.signers.get(index)?.digests.is_none().then_some((group, index / REPLICA_COUNT))
         });
         let Some((group, shard_index)) = open_assignment else { return };
-        self.assignment.take_if(|(key, _)| *key != (group.hash, shard_index));
-        let (_, status) = self.assignment.get_or_insert(((group.hash, shard_index), Status::Waiting { start_ms: 0 }));
+        let task_key = (group.hash, shard_index, group.count_shards());
+        self.assignment.take_if(|(key, _)| *key != task_key);
+        let (_, status) = self.assignment.get_or_insert((task_key, Status::Waiting { start_ms: 0 }));
         let has_space = context.free_disk_bytes / 2 >= compute_shard_size(&group.members);
         match *status {
             Status::Waiting { start_ms } if has_space && context.is_due(start_ms) => {
                 *status = Status::Running;
                 context.push_action(Action::EncodeShards(EncodingTask::new(&view.tip.state, group, shard_index)));
             }
-            Status::Finished(digests) => {
-                outbox.push_record(OperatorAction::SignShards { group_hash: group.hash, digests });
+            Status::Finished(ref digests) => {
+                if let Some(action) = OperatorAction::from_shard_digests(group.hash, digests) {
+                    outbox.push_record(action);
+                }
             }
             Status::Waiting { .. } | Status::Running => {}
         }

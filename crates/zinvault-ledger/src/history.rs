@@ -11,7 +11,6 @@ use zinvault_seal::merkle::{MerkleTree, verify_path};
 use crate::header::Header;
 use crate::ids::{Height, OperatorId, VolumeId};
 use crate::outcome::Outcome;
-use crate::parity::SHARD_COUNT;
 use crate::state::State;
 use crate::volume::Volume;
 
@@ -142,7 +141,9 @@ impl State {
 impl Volume {
     /// Lists the shards of the groups that cover the volume, or that are being sealed over it.
     pub fn list_shard_ids(&self) -> impl Iterator<Item = VolumeId> {
-        self.list_group_ids().filter(|_| !self.is_shard()).flat_map(|group_id| (group_id..).take(SHARD_COUNT))
+        self.list_group_ids()
+            .filter(|_| !self.is_shard())
+            .flat_map(|group_id| (group_id..).take(self.count_group_shards(group_id)))
     }
 }
 

@@ -178,7 +178,7 @@ define_layouts! {
             deferred_work,
             moves,
             queue_growth,
-        }
+        } within { forming_groups }
     }
 
     Account {
@@ -282,6 +282,7 @@ define_layouts! {
             standby_replicas: Vec::new(),
             saved_seals: Vec::new(),
             group_saved_proofs: Vec::new(),
+            wide_group_ids: Vec::new(),
         }
         version4 adds {
             standby_grace_count, has_extra_standby, standby_replicas, salvaged_copies, time_disputes, min_removal_ms,
@@ -289,6 +290,7 @@ define_layouts! {
         }
         version5 adds {
             saved_seals,
+            wide_group_ids,
         } within { appends, replicas }
     }
 
@@ -442,6 +444,16 @@ impl<T: Layout> Layout for Vec<T> {
 
     fn read_layout(version: ProtocolVersion, reader: &mut impl Read) -> Result<Self> {
         (0..u32::deserialize_reader(reader)?).map(|_| T::read_layout(version, reader)).collect()
+    }
+}
+
+impl Version5Fields for crate::parity::FormingGroups {
+    fn write_version5_fields(&self, _: ProtocolVersion, writer: &mut impl Write) -> Result<()> {
+        self.groups.iter().try_for_each(|group| group.signers.serialize(writer))
+    }
+
+    fn read_version5_fields(&mut self, _: ProtocolVersion, reader: &mut impl Read) -> Result<()> {
+        self.groups.iter_mut().try_for_each(|group| Vec::deserialize_reader(reader).map(|it| group.signers = it))
     }
 }
 

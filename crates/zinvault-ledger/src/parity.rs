@@ -1,4 +1,4 @@
-//! Parity groups: two Reed-Solomon shards over several closed volumes, each shard a volume of its own.
+//! Parity groups: two or three Reed-Solomon shards over several closed volumes, each shard a volume of its own.
 //!
 //! See `docs/parity.md`.
 
@@ -15,10 +15,10 @@ use crate::state::{State, VolumeSummary, get_operator_bit};
 use crate::transition::seals::compute_sealing_ms;
 use crate::volume::Volume;
 
-/// The shards of a group, and thus the number of its volumes that may lose all their copies.
-pub const SHARD_COUNT: usize = 2;
-/// The operators that compute a group's shards. Each holds one shard afterwards.
-pub const SIGNER_COUNT: usize = SHARD_COUNT * REPLICA_COUNT;
+/// The shards of a group in a small network. As many of a group's volumes may lose all their copies as it has shards.
+pub const MIN_SHARD_COUNT: usize = 2;
+/// The shards of a group in a large network.
+pub const MAX_SHARD_COUNT: usize = 3;
 /// The most signers that are replaced in one group. Without a limit, a coalition could outlast all honest ones.
 pub const MAX_SIGNER_REPLACEMENTS: u8 = 3;
 /// The account in a shard's deal entry. It has no key.
@@ -69,10 +69,17 @@ pub fn compute_shard_size(members: &[GroupMember]) -> u64 {
     Region::ALL.iter().map(|region| region.compute_length(members)).sum()
 }
 
-/// Returns whether shards over `chunk_count` chunks, of which the longest member has `max_chunk_count`, protect at
-/// least three quarters of what a full group does. With 16 + 2, that stores at most 3.5 bytes for each byte.
-pub(crate) fn is_efficient_group(chunk_count: u64, max_chunk_count: u64, parameters: &Parameters) -> bool {
-    4 * chunk_count >= 3 * parameters.parity_group_size * max_chunk_count
+impl Parameters {
+    /// Counts the members of a full group with `shard_count` shards. 16 + 2 and 24 + 3 take the same space.
+    pub(crate) fn count_group_members(&self, shard_count: usize) -> u64 {
+        (self.parity_group_size * shard_count as u64).div_ceil(MIN_SHARD_COUNT as u64)
+    }
+
+    /// Returns whether `shard_count` shards over `chunk_count` chunks, of which the longest member has `max_chunk_count`,
+    /// protect at least three quarters of what a full group does. By default that stores at most 3.5 bytes for each byte.
+    pub(crate) fn is_efficient_group(&self, shard_count: usize, chunk_count: u64, max_chunk_count: u64) -> bool {
+        4 * chunk_count >= 3 * self.count_group_members(shard_count) * max_chunk_count
+    }
 }
 
 /// Returns the chunks of all `members`, and those of the longest.
@@ -95,11 +102,11 @@ pub struct ShardDigest {
     pub sha256: Hash,
 }
 
-/// What a signer states of a group.
-pub type ShardDigests = [ShardDigest; SHARD_COUNT];
+/// What a signer states of a group: one digest for each shard.
+pub type ShardDigests = Vec<ShardDigest>;
 
-/// An operator that computes a group's shards.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// An operator that computes a group's shards, and then holds one of them.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ShardSigner {
     pub operator_id: OperatorId,
     pub digests: Option<ShardDigests>,
@@ -114,13 +121,35 @@ pub struct FormingGroup {
     pub first_sequence: u32,
     pub members: Vec<GroupMember>,
     /// The first three hold the first shard.
-    pub signers: [ShardSigner; SIGNER_COUNT],
+    #[borsh(serialize_with = "write_version4_signers", deserialize_with = "read_version4_signers")]
+    pub signers: Vec<ShardSigner>,
     /// The ledger time by which all must have signed.
     pub deadline_ms: u64,
     pub replacement_count: u8,
 }
 
+/// The signers in the encoding of version 4, which has two shards. Version 5 appends the whole list.
+type Version4Signers = [(OperatorId, Option<[ShardDigest; MIN_SHARD_COUNT]>); MIN_SHARD_COUNT * REPLICA_COUNT];
+
+fn write_version4_signers(signers: &[ShardSigner], writer: &mut impl std::io::Write) -> std::io::Result<()> {
+    let convert_signer =
+        |it: &ShardSigner| (it.operator_id, it.digests.as_ref().and_then(|it| it.first_chunk().copied()));
+    let signers: Version4Signers =
+        std::array::from_fn(|index| signers.get(index).map(convert_signer).unwrap_or_default());
+    signers.serialize(writer)
+}
+
+fn read_version4_signers(reader: &mut impl std::io::Read) -> std::io::Result<Vec<ShardSigner>> {
+    let signers = Version4Signers::deserialize_reader(reader)?;
+    Ok(signers.map(|(operator_id, digests)| ShardSigner { operator_id, digests: digests.map(Vec::from) }).into())
+}
+
 impl FormingGroup {
+    /// Counts the shards that the group will have.
+    pub fn count_shards(&self) -> usize {
+        self.signers.len() / REPLICA_COUNT
+    }
+
     /// Finds the index of `operator_id` in `signers`.
     pub fn find_signer_index(&self, operator_id: &OperatorId) -> Option<usize> {
         self.signers.iter().position(|signer| signer.operator_id == *operator_id)
@@ -144,7 +173,7 @@ pub(crate) struct FormingGroups {
 /// What makes a volume a shard.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Shard {
-    /// The volume id of the group's first shard. The second has the next id.
+    /// The volume id of the group's first shard. The others have the next ids.
     pub group_id: VolumeId,
     pub members: Vec<GroupMember>,
     /// The volume's only deal.
@@ -156,7 +185,7 @@ pub struct Shard {
 pub struct Coverage {
     pub group_id: VolumeId,
     pub deal_count: u32,
-    /// Set once the group has lost a shard or two members, or has three volumes with the same holders.
+    /// Set once the group has lost a shard or as many members as it has shards, or has two more volumes with these holders.
     /// It may still decode.
     pub has_lapsed: bool,
 }
@@ -228,6 +257,19 @@ impl Volume {
         [own_id, self.parity.coverage.map(|coverage| coverage.group_id), pending_id].into_iter().flatten()
     }
 
+    /// Counts the shards of `group_id`, which is one of [`Self::list_group_ids`].
+    pub fn count_group_shards(&self, group_id: VolumeId) -> usize {
+        if self.wide_group_ids.contains(&group_id) { MAX_SHARD_COUNT } else { MIN_SHARD_COUNT }
+    }
+
+    /// Notes the number of shards of a group that [`Self::list_group_ids`] now lists, and forgets the former groups.
+    pub(crate) fn set_group_shard_count(&mut self, group_id: VolumeId, shard_count: usize) {
+        let is_wide = |id: &VolumeId| {
+            if *id == group_id { shard_count == MAX_SHARD_COUNT } else { self.wide_group_ids.contains(id) }
+        };
+        self.wide_group_ids = self.list_group_ids().filter(is_wide).collect();
+    }
+
     pub(crate) fn get_sorted_holder_ids(&self) -> [OperatorId; REPLICA_COUNT] {
         let mut holder_ids = self.holder_ids();
         holder_ids.sort_unstable();
@@ -238,8 +280,11 @@ impl Volume {
         let chunk_count = match &self.parity.shard {
             Some(shard) => {
                 let (chunk_count, max_chunk_count) = measure_members(&shard.members);
-                let is_short =
-                    !is_efficient_group(chunk_count - self.departed_chunk_count, max_chunk_count, parameters);
+                let is_short = !parameters.is_efficient_group(
+                    self.count_group_shards(shard.group_id),
+                    chunk_count - self.departed_chunk_count,
+                    max_chunk_count,
+                );
                 (is_short && shard.group_id == self.id).then_some(max_chunk_count)?
             }
             None => {
@@ -270,6 +315,12 @@ impl State {
         Some(&self.get_volume(group_id)?.parity.shard.as_ref()?.members)
     }
 
+    /// Lists the ids of the shards of the recorded group `group_id`.
+    pub fn list_group_shard_ids(&self, group_id: VolumeId) -> std::ops::Range<VolumeId> {
+        let shard_count = self.get_volume(group_id).map_or(0, |shard| shard.count_group_shards(group_id));
+        group_id..group_id + shard_count as VolumeId
+    }
+
     /// Lists the prefixes of the volume that its current and its pending group encode.
     pub(crate) fn list_group_prefixes(&self, volume_id: VolumeId) -> Vec<VolumePrefix> {
         let Some(volume) = self.get_volume(volume_id).filter(|volume| !volume.is_open()) else { return Vec::new() };
@@ -290,7 +341,7 @@ impl State {
 
     pub(crate) fn list_group_volume_ids(&self, group_id: VolumeId) -> impl Iterator<Item = VolumeId> {
         self.find_group_members(group_id).into_iter().flat_map(move |members| {
-            members.iter().map(|member| member.volume_id).chain((group_id..).take(SHARD_COUNT))
+            members.iter().map(|member| member.volume_id).chain(self.list_group_shard_ids(group_id))
         })
     }
 
@@ -317,7 +368,7 @@ impl State {
             let mut operator_ids = Vec::from_iter(others.flat_map(|it| &it.replicas).map(|it| it.operator_id));
             operator_ids.sort_unstable();
             let runs = operator_ids.chunk_by(PartialEq::eq);
-            repeating_ids.extend(runs.filter(|run| run.len() >= SHARD_COUNT).map(|run| run[0]));
+            repeating_ids.extend(runs.filter(|run| run.len() >= MIN_SHARD_COUNT).map(|run| run[0]));
         }
         repeating_ids
     }
@@ -338,6 +389,6 @@ impl State {
             }
         }
         operator_ids.sort_unstable();
-        operator_ids.chunk_by(PartialEq::eq).filter(|run| run.len() >= SHARD_COUNT).map(|run| run[0]).collect()
+        operator_ids.chunk_by(PartialEq::eq).filter(|run| run.len() >= MIN_SHARD_COUNT).map(|run| run[0]).collect()
     }
 }

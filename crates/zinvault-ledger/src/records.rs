@@ -16,6 +16,7 @@ use crate::declaration::Declaration;
 use crate::ids::{AccountId, Credits, FileId, NetworkId, OperatorId, REPLICA_COUNT, VolumeId};
 use crate::obligation::ObligationId;
 use crate::operator::{OperatorKeys, OperatorProfile};
+use crate::parity::{MAX_SHARD_COUNT, MIN_SHARD_COUNT, ShardDigest};
 use crate::state::State;
 
 /// A signature and the key that it verifies under.
@@ -301,7 +302,7 @@ pub enum OperatorAction {
     /// States the shards that the operator has computed for the forming parity group `group_hash`.
     SignShards {
         group_hash: Hash,
-        digests: crate::parity::ShardDigests,
+        digests: [ShardDigest; MIN_SHARD_COUNT],
     },
     /// States that a standby fails this holder's checks.
     ReportStandby {
@@ -315,9 +316,20 @@ pub enum OperatorAction {
     },
     /// Answers an obligation without publishing withheld chunks.
     AnswerWithheldAudit(Box<crate::withholding::ConfirmedAnswer>),
+    /// `SignShards` for a group with three shards.
+    SignThreeShards {
+        group_hash: Hash,
+        digests: [ShardDigest; MAX_SHARD_COUNT],
+    },
 }
 
 impl OperatorAction {
+    /// Builds the record that states `digests`. Returns `None` if no group has that many shards.
+    pub fn from_shard_digests(group_hash: Hash, digests: &[ShardDigest]) -> Option<Self> {
+        let pair = digests.try_into().map(|digests| Self::SignShards { group_hash, digests });
+        pair.or_else(|_| digests.try_into().map(|digests| Self::SignThreeShards { group_hash, digests })).ok()
+    }
+
     /// Returns the published proofs, if the action answers an obligation.
     pub fn as_answer(&self) -> Option<&AuditAnswer> {
         match self {

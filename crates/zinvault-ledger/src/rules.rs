@@ -4,7 +4,7 @@
 //! old form lies in [`crate::version2`]. Fields are listed in `layout`, and records in `version2::records`.
 
 use crate::parameters::Parameters;
-use crate::parity::{GroupRequest, SHARD_COUNT};
+use crate::parity::GroupRequest;
 use crate::state::State;
 use crate::transition::Transition;
 use crate::transition::assignment::Candidate;
@@ -112,8 +112,8 @@ define_rules! {
     /// Decides whether a volume waits for a parity group, and where in the queue.
     pub(crate) find_group_request: fn(&Volume, &Parameters) -> Option<GroupRequest> =
         version2::parity::find_group_request => Volume::find_group_request;
-    /// A group with more members that have no copy protects none of the others.
-    pub(crate) max_lost_members: usize = usize::MAX => SHARD_COUNT - 1;
+    /// Whether a group protects no further member once as many have no copy as it has shards.
+    pub(crate) counts_lost_members: bool = false => true;
     /// Whether a group counts the members that have left it, and refunds its escrow by their length and not evenly.
     pub(crate) merges_groups: bool = false => true;
     /// Whether a late upload leaves the `Saved` proof of a parity group's prefix in the state.
@@ -157,6 +157,8 @@ define_rules! {
     // Placement
     /// Whether operators may have a [`crate::declaration::Declaration`], and a volume's copies avoid equal owners and sites.
     pub spreads_copies: bool = false, version5 = true;
+    /// From this many assignable operators on, a new parity group has three shards and half as many members again.
+    pub(crate) wide_group_operator_count: usize = usize::MAX, version5 = 50;
     /// Whether a replacement waits for an operator that repeats no triple of a parity group, and a repeated triple ends the
     /// coverage only of the volumes that have it.
     pub(crate) isolates_repeated_triples: bool = false, version5 = true;

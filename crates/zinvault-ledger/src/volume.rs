@@ -120,6 +120,9 @@ pub struct Volume {
     /// After a late upload: the `Saved` proof of each earlier prefix that a current or pending parity group encodes.
     #[borsh(skip)]
     pub group_saved_proofs: Vec<Arc<crate::saved::SavedProof>>,
+    /// The volume's parity groups that have three shards. See [`Volume::count_group_shards`].
+    #[borsh(skip)]
+    pub wide_group_ids: Vec<VolumeId>,
 }
 
 impl Volume {
@@ -153,6 +156,7 @@ impl Volume {
             standby_replicas: Vec::new(),
             saved_seals: Vec::new(),
             group_saved_proofs: Vec::new(),
+            wide_group_ids: Vec::new(),
         }
     }
 

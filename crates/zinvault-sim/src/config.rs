@@ -31,6 +31,8 @@ pub struct WorldConfig {
     pub has_one_shot_clients: bool,
     /// Sealed volumes that exist before the first block.
     pub full_volume_count: usize,
+    /// The sites that the founders declare in turn, if any.
+    pub site_count: Option<usize>,
     /// Overrides the rate of the scenarios that run at peak load.
     pub peak_uploads_per_minute: Option<u64>,
     /// The mean size of their files.
@@ -73,6 +75,7 @@ impl WorldConfig {
             account_count: 9 * node_count,
             has_one_shot_clients: false,
             full_volume_count: 0,
+            site_count: None,
             peak_uploads_per_minute: None,
             mean_file_bytes: 280_000,
             link_delay_ms: 0..=2_000,

@@ -75,15 +75,32 @@ pub fn compute_storage_factor(state: &State) -> f64 {
 #[cfg(test)]
 mod tests {
     use zinvault_ledger::parameters::Parameters;
-    use zinvault_ledger::test_utils::{build_genesis, build_state_with_full_volumes, protect_closed_volumes};
+    use zinvault_ledger::test_utils::{build_genesis, build_state_with_assigned_volumes, protect_closed_volumes};
 
     use super::*;
 
     fn build_archive(parameters: Parameters, operator_count: usize, volume_count: usize) -> State {
-        protect_closed_volumes(&build_state_with_full_volumes(
-            &build_genesis(parameters, operator_count, 1),
-            volume_count,
-        ))
+        let mut genesis = build_genesis(parameters, operator_count, 1);
+        genesis.founders.iter_mut().for_each(|founder| founder.profile.capacity_bytes *= 8);
+        protect_closed_volumes(&build_state_with_assigned_volumes(&genesis, volume_count, volume_count))
+    }
+
+    /// Averages `round_count` results of [`draw_failure_sets`].
+    fn estimate_loss(state: &State, failed_count: usize, round_count: u64) -> LossEstimate {
+        let estimates = Vec::from_iter((0..round_count).map(|seed| draw_failure_sets(state, failed_count, seed)));
+        let compute_mean = |get: fn(&LossEstimate) -> f64| estimates.iter().map(get).sum::<f64>() / round_count as f64;
+        LossEstimate {
+            lossless_fraction: compute_mean(|it| it.lossless_fraction),
+            mean_lost_volume_count: compute_mean(|it| it.mean_lost_volume_count),
+        }
+    }
+
+    #[test]
+    fn three_shards_lose_less_than_two_in_the_same_space() {
+        let [old, new] = [4, 5].map(|version| build_archive(Parameters::production().to_version(version), 50, 1_440));
+        assert_eq!(compute_storage_factor(&old), compute_storage_factor(&new));
+        let [old_count, new_count] = [old, new].map(|state| estimate_loss(&state, 10, 20).mean_lost_volume_count);
+        assert!(new_count < old_count / 2.0, "the mean losses are {old_count} and {new_count} volumes");
     }
 
     #[test]
@@ -101,15 +118,21 @@ mod tests {
     }
 
     #[test]
-    #[ignore = "long run"]
+    #[ignore = "takes a quarter of an hour"]
     fn the_default_shape_meets_its_targets_at_full_size() {
-        for parity_group_size in [16, 0, 8, 12, 24, 32] {
-            let state = build_archive(Parameters { parity_group_size, ..Parameters::production() }, 600, 40_000);
-            let (factor, [tenth, fifth]) =
-                (compute_storage_factor(&state), [60, 120].map(|it| draw_failure_sets(&state, it, 0)));
-            println!("{parity_group_size} + 2: storage {factor:.3}, 60 destroyed {tenth:?}, 120 destroyed {fifth:?}");
-            let is_default = parity_group_size == Parameters::production().parity_group_size;
-            assert!(!is_default || factor <= 3.5 && tenth.lossless_fraction >= 0.97);
-        }
+        let measure_archive = |version, volume_count| {
+            let state = build_archive(Parameters::production().to_version(version), 600, volume_count);
+            let (factor, tenth, fifth) =
+                (compute_storage_factor(&state), estimate_loss(&state, 60, 25), estimate_loss(&state, 120, 1));
+            println!(
+                "version {version}, {volume_count} volumes: storage {factor:.3}, 60 destroyed {tenth:?}, 120 destroyed {fifth:?}"
+            );
+            assert!(version == 4 || factor <= 3.5 && tenth.lossless_fraction >= 0.998);
+        };
+        std::thread::scope(|scope| {
+            for (version, volume_count) in [(4, 40_000), (5, 40_000), (4, 400_000), (5, 400_000)] {
+                scope.spawn(move || measure_archive(version, volume_count));
+            }
+        });
     }
 }

@@ -122,6 +122,15 @@ fn mass_failure_is_repaired_in_time() {
 }
 
 #[test]
+fn the_loss_of_a_site_leaves_every_volume_a_holder() {
+    let (nodes, blocks, uploads_per_minute) = (Some(15), Some(24), Some(60));
+    let options = ScenarioOptions { nodes, operators: nodes, blocks, uploads_per_minute, ..ScenarioOptions::default() };
+    let report = run_seed(Scenario::SiteFailure, 0, &options);
+    let counts = ["lost_volumes", "recoverable_volumes"].map(|name| report.extra_figures[name]);
+    assert!(report.violations == 0 && counts == [0.0; 2] && report.extra_figures["repaired_tb"] > 0.5, "{report:#?}");
+}
+
+#[test]
 fn mass_failure_is_repaired_with_two_minutes_of_slack_although_reorgs_drop_repairs() {
     let options =
         ScenarioOptions { nodes: Some(20), operators: Some(20), blocks: Some(24), ..ScenarioOptions::default() };
@@ -157,11 +166,11 @@ fn mass_failure_is_repaired_in_time_under_sabotage_in_twenty_seeds() {
     (0..20).step_by(4).for_each(|seed| assert_sabotage_is_repaired(seed..seed + 4));
 }
 
-/// Repairs on eight operators make groups lapse, and a preloaded volume that joins a new group repeats its `Saved`.
+/// Under version 4, repairs on eight operators make groups lapse. A preloaded volume that joins a new group repeats its `Saved`.
 #[test]
 fn regrouped_volumes_have_true_receipts() {
     let (nodes, blocks, uploads_per_minute) = (Some(8), Some(150), Some(6));
     let options = ScenarioOptions { nodes, operators: nodes, blocks, uploads_per_minute, ..ScenarioOptions::default() };
-    let report = run_seed(Scenario::MassFailure, 1, &options);
+    let report = run_seed(Scenario::MassFailure, 1, &ScenarioOptions { protocol_version: Some(4), ..options });
     assert!(report.violations == 0 && report.extra_figures.contains_key("parity_s"), "{report:#?}");
 }

@@ -81,6 +81,13 @@ pub fn build_declaration(site_index: usize) -> Declaration {
     Declaration { name: "An operator".to_owned(), site: format!("site-{site_index}"), region: "Somewhere".to_owned() }
 }
 
+/// Puts founder `i` into site `i % site_count`, unless the genesis document's version has no sites.
+pub fn declare_sites(genesis: &mut Genesis, site_count: usize) {
+    if genesis.parameters.rules().spreads_copies {
+        (0..).zip(&mut genesis.founders).for_each(|(index, it)| it.declaration = build_declaration(index % site_count));
+    }
+}
+
 /// Builds a valid genesis document from the derived keys.
 pub fn build_genesis(parameters: Parameters, operator_count: usize, account_count: usize) -> Genesis {
     let build_founder = |index| Founder {
@@ -110,14 +117,18 @@ pub fn build_genesis(parameters: Parameters, operator_count: usize, account_coun
 ///
 /// Their roots are random, so audit answers need a stand-in, and refresh jobs seal the founding deal in their place.
 pub fn build_state_with_full_volumes(genesis: &Genesis, volume_count: usize) -> State {
+    // Assignment takes most of the time.
+    build_state_with_assigned_volumes(genesis, volume_count, 40_000)
+}
+
+/// Does [`build_state_with_full_volumes`]. The volumes after the first `max_assigned_count` repeat their holders.
+pub fn build_state_with_assigned_volumes(genesis: &Genesis, volume_count: usize, max_assigned_count: usize) -> State {
     const MEAN_FILE_BYTES: u64 = 400_000;
-    /// Further volumes repeat the holders of these, because assignment takes most of the time.
-    const MAX_ASSIGNED_COUNT: usize = 40_000;
 
     let mut state = State::from_genesis(genesis).expect("the genesis document is valid");
     let volume_bytes = genesis.parameters.volume_bytes;
     let (deal_count, chunk_count) = (volume_bytes.div_ceil(MEAN_FILE_BYTES), volume_bytes / CHUNK_BYTES);
-    let mut remaining_count = volume_count.min(MAX_ASSIGNED_COUNT);
+    let mut remaining_count = volume_count.min(max_assigned_count);
     while remaining_count > 0 {
         let open_volumes: Vec<_> = state.list_open_volumes().take(remaining_count).cloned().collect();
         assert!(!open_volumes.is_empty(), "the founders lack capacity for {remaining_count} more volumes");
@@ -140,7 +151,7 @@ pub fn build_state_with_full_volumes(genesis: &Genesis, volume_count: usize) -> 
     }
     let full_volumes = state.list_volumes().filter(|volume| !volume.is_founding() && volume.prefix.deal_count > 0);
     let templates = Vec::from_iter(full_volumes.cloned());
-    for template in templates.iter().cycle().take(volume_count.saturating_sub(MAX_ASSIGNED_COUNT)) {
+    for template in templates.iter().cycle().take(volume_count.saturating_sub(max_assigned_count)) {
         state.put_volume(crate::volume::Volume { id: state.next_volume_id(), ..template.clone() });
         state.globals.volume_count += 1;
     }

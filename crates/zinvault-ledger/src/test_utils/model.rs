@@ -101,8 +101,8 @@ impl ModelNetwork {
             if group.find_signer_index(&operator_id).is_some_and(|index| group.signers[index].digests.is_none())
                 && state.ledger_time_ms() >= start_ms + self.encoding_ms
             {
-                let (group_hash, digests) = (group.hash, derive_shard_digests(&group.hash));
-                actions.push(OperatorAction::SignShards { group_hash, digests });
+                let digests = derive_shard_digests(&group.hash, group.count_shards());
+                actions.extend(OperatorAction::from_shard_digests(group.hash, &digests));
             }
         }
         actions

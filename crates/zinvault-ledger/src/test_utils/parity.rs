@@ -10,9 +10,9 @@ use crate::state::State;
 use crate::transition::Transition;
 
 /// Derives digests that stand for the shards of the forming group `group_hash`.
-pub fn derive_shard_digests(group_hash: &crate::Hash) -> ShardDigests {
+pub fn derive_shard_digests(group_hash: &crate::Hash, shard_count: usize) -> ShardDigests {
     let hash_shard = |shard_index: usize| hash_value("test-shard", &(group_hash, shard_index as u64));
-    std::array::from_fn(|index| ShardDigest { file_id: hash_shard(index), sha256: hash_shard(index) })
+    (0..shard_count).map(hash_shard).map(|hash| ShardDigest { file_id: hash, sha256: hash }).collect()
 }
 
 /// Puts the closed volumes of `state` into groups by the real rules, with sealed shards whose roots are random.
@@ -32,8 +32,8 @@ pub fn protect_closed_volumes(state: &State) -> State {
             return transition.state;
         }
         for group in &mut transition.get_forming_groups_mut().groups {
-            let digests = Some(derive_shard_digests(&group.hash));
-            group.signers.iter_mut().for_each(|signer| signer.digests = digests);
+            let digests = Some(derive_shard_digests(&group.hash, group.count_shards()));
+            group.signers.iter_mut().for_each(|signer| signer.digests.clone_from(&digests));
         }
         transition.settle_forming_groups(&mut candidates);
         let mut group_ids = BTreeSet::new();

@@ -9,7 +9,6 @@ use crate::error::{DealError, ensure};
 use crate::ids::{CHUNK_BYTES, OperatorId, REPLICA_COUNT};
 use crate::operator::Operator;
 use crate::parameters::Parameters;
-use crate::parity::SIGNER_COUNT;
 use crate::state::State;
 use crate::volume::Volume;
 
@@ -123,7 +122,8 @@ impl Transition<'_> {
     pub(super) fn evict_standbys(&mut self, candidates: &[Candidate], space_use: SpaceUse, byte_count: u64) {
         let parameters = self.parameters;
         let has_room = |candidate: &&Candidate| candidate.count_usable_bytes(space_use, parameters) >= byte_count;
-        let needs_full_disks = candidates.iter().filter(has_room).nth(SIGNER_COUNT - 1).is_none();
+        let needs_full_disks =
+            candidates.iter().filter(has_room).nth(self.count_new_shards(candidates) * REPLICA_COUNT - 1).is_none();
         let count_missing_bytes = |operator: &Operator| {
             let capacity_bytes = operator.active_capacity_bytes;
             let required_bytes = space_use.compute_reserve(capacity_bytes, parameters) + byte_count;

@@ -9,13 +9,13 @@ use crate::ids::{Credits, REPLICA_COUNT, VolumeId};
 use crate::outcome::Outcome;
 use crate::parallel::map_in_parallel;
 use crate::parameters::multiply_divide;
-use crate::parity::{Coverage, GroupMember, SHARD_COUNT, get_settling_ticks, measure_members};
+use crate::parity::{Coverage, GroupMember, MIN_SHARD_COUNT, get_settling_ticks, measure_members};
 use crate::random::RandomStream;
 use crate::saved::Saved;
 use crate::state::{State, VolumeSummary};
 use crate::volume::Volume;
 
-/// The shards get this fraction of each member's escrow, so that all copies of 16 + 2 volumes earn the same.
+/// The shards get this fraction of each member's escrow, so that all copies of a full group earn the same.
 const PARITY_PAY_DIVISOR: u64 = 9;
 /// The range of a member's random delay after an abandoned group doubles up to this many times.
 const MAX_RETRY_DOUBLINGS: u8 = 6;
@@ -48,7 +48,7 @@ fn find_coverage_change(state: &State, group_id: VolumeId, member_count: usize) 
     let is_pending = volumes.iter().any(|volume| volume.sealing_group_id == Some(group_id));
     let is_sealed = volumes.iter().all(|volume| !volume.is_shard || volume.has_all_good_copies);
     let (is_sound, mut repeated_ids) =
-        (is_group_sound(state, &volumes, member_count), find_repeated_ids(state, &volumes));
+        (is_group_sound(state, group_id, &volumes, member_count), find_repeated_ids(state, &volumes));
     if is_sound && !is_pending && state.rules().isolates_repeated_triples {
         let is_covering = |coverage: Coverage| coverage.group_id == group_id && !coverage.has_lapsed;
         repeated_ids.retain(|&id| state.get_volume(id).and_then(|it| it.parity.coverage).is_some_and(is_covering));
@@ -62,17 +62,17 @@ fn find_coverage_change(state: &State, group_id: VolumeId, member_count: usize) 
 }
 
 /// Returns whether a group has all its `volumes` and a holder for each shard, and can still decode one more member.
-fn is_group_sound(state: &State, volumes: &[&VolumeSummary], member_count: usize) -> bool {
+fn is_group_sound(state: &State, group_id: VolumeId, volumes: &[&VolumeSummary], member_count: usize) -> bool {
     let (members, shards) = volumes.split_at(member_count.min(volumes.len()));
-    shards.len() == SHARD_COUNT
+    shards.len() == state.list_group_shard_ids(group_id).len()
         && shards.iter().all(|shard| shard.has_holder_in_good_standing)
-        && members.iter().filter(|member| member.is_lost).count() <= state.rules().max_lost_members
+        && (members.iter().filter(|member| member.is_lost).count() < shards.len() || !state.rules().counts_lost_members)
 }
 
 /// Does [`list_repeated_volumes`]. Equal holders have equal masks, so nearly no volume has to be decoded.
 fn find_repeated_ids(state: &State, volumes: &[&VolumeSummary]) -> Vec<VolumeId> {
     let has_repeated_mask = |volume: &&&VolumeSummary| {
-        volumes.iter().filter(|other| other.holder_mask == volume.holder_mask).count() > SHARD_COUNT
+        volumes.iter().filter(|other| other.holder_mask == volume.holder_mask).count() > MIN_SHARD_COUNT
     };
     let suspects = volumes.iter().filter(has_repeated_mask).filter_map(|volume| state.get_volume(volume.id));
     list_repeated_volumes(&Vec::from_iter(suspects))
@@ -155,7 +155,7 @@ impl Transition<'_> {
             }
             self.outcomes.push(Outcome::ParityStarted { volume_id, group_id });
         }
-        self.distribute_escrow(payment, Vec::from_iter((group_id..).take(SHARD_COUNT)));
+        self.distribute_escrow(payment, self.state.list_group_shard_ids(group_id).collect());
         self.require_burial();
         previous_ids
     }
@@ -186,7 +186,7 @@ impl Transition<'_> {
     /// Returns what the shards have not earned to the members.
     fn remove_shards(&mut self, group_id: VolumeId, members: &[GroupMember]) {
         let mut refund = 0;
-        for volume_id in (group_id..).take(SHARD_COUNT) {
+        for volume_id in self.state.list_group_shard_ids(group_id) {
             let Ok(shard) = self.load_volume(volume_id) else { continue };
             refund += shard.replicas.into_iter().map(|it| self.settle_copy(it, shard.expires_at_ms)).sum::<Credits>();
             self.state.remove_volume(volume_id);

@@ -14,8 +14,8 @@ use crate::deal::{DealEntry, VolumePrefix};
 use crate::error::{BatchError, ensure};
 use crate::ids::{OperatorId, REPLICA_COUNT};
 use crate::parity::{
-    FormingGroup, FormingGroups, GroupMember, MAX_SIGNER_REPLACEMENTS, PendingGroup, SHARD_ACCOUNT_ID, SHARD_COUNT,
-    SIGNER_COUNT, Shard, ShardDigest, ShardDigests, ShardSigner, compute_shard_size,
+    FormingGroup, FormingGroups, GroupMember, MAX_SHARD_COUNT, MAX_SIGNER_REPLACEMENTS, MIN_SHARD_COUNT, PendingGroup,
+    SHARD_ACCOUNT_ID, Shard, ShardDigest, ShardDigests, ShardSigner, compute_shard_size,
 };
 use crate::volume::Volume;
 
@@ -37,7 +37,8 @@ impl Transition<'_> {
         let groups = self.state.forming_groups();
         let group_index = groups.iter().position(|group| group.hash == group_hash).ok_or(BatchError::Stale)?;
         let signer_index = groups[group_index].find_signer_index(operator_id).ok_or(BatchError::Stale)?;
-        ensure!(groups[group_index].signers[signer_index].digests.is_none(), BatchError::Stale);
+        let (group, is_unsigned) = (&groups[group_index], groups[group_index].signers[signer_index].digests.is_none());
+        ensure!(is_unsigned && digests.len() == group.count_shards(), BatchError::Stale);
         self.get_forming_groups_mut().groups[group_index].signers[signer_index].digests = Some(digests);
         Ok(())
     }
@@ -47,8 +48,8 @@ impl Transition<'_> {
             let mut group = self.get_forming_groups_mut().groups.remove(index);
             if !self.replace_failed_signers(&mut group, candidates) {
                 group.members.iter().for_each(|member| self.requeue_member(member.volume_id));
-            } else if let Some(digests) = group.signers[0].digests
-                && group.signers.iter().all(|signer| signer.digests == Some(digests))
+            } else if let Some(digests) = &group.signers[0].digests
+                && group.signers.iter().all(|signer| signer.digests.as_ref() == Some(digests))
             {
                 self.record_shards(&group, digests);
                 group.signers.iter().for_each(|signer| self.update_candidate(candidates, &signer.operator_id));
@@ -60,15 +61,16 @@ impl Transition<'_> {
 
     /// Replaces the signers that are silent or gone. Returns `false` if the group must be abandoned.
     ///
-    /// A majority never overrules a signature: four dishonest signers could then replace the honest ones.
+    /// A majority never overrules a signature: a majority of dishonest signers could then replace the honest ones.
     fn replace_failed_signers(&mut self, group: &mut FormingGroup, candidates: &[Candidate]) -> bool {
-        let statements = Vec::from_iter(group.signers.iter().filter_map(|signer| signer.digests));
-        let is_over = statements.len() == SIGNER_COUNT || self.state.confirmed_time_ms() >= group.deadline_ms;
+        let statements = Vec::from_iter(group.signers.iter().filter_map(|signer| signer.digests.clone()));
+        let signer_count = group.signers.len();
+        let is_over = statements.len() == signer_count || self.state.confirmed_time_ms() >= group.deadline_ms;
         if is_over {
-            let Some(majority) = statements.iter().find(|it| 2 * count_equal(&statements, it) > SIGNER_COUNT) else {
+            let Some(majority) = statements.iter().find(|it| 2 * count_equal(&statements, it) > signer_count) else {
                 return false;
             };
-            for signer in group.signers.iter().filter(|signer| signer.digests != Some(*majority)) {
+            for signer in group.signers.iter().filter(|signer| signer.digests.as_ref() != Some(majority)) {
                 if self.state.get_operator(&signer.operator_id).is_some() {
                     self.start_probation(&signer.operator_id);
                 }
@@ -77,7 +79,7 @@ impl Transition<'_> {
                 return false;
             }
         }
-        for (index, ShardSigner { operator_id, digests }) in group.signers.into_iter().enumerate() {
+        for (index, ShardSigner { operator_id, digests }) in group.signers.clone().into_iter().enumerate() {
             let is_assignable = self.state.get_operator(&operator_id).is_some_and(|it| it.is_assignable());
             if !is_assignable || is_over && digests.is_none() {
                 group.replacement_count += 1;
@@ -89,9 +91,15 @@ impl Transition<'_> {
         group.members.iter().all(|member| self.state.get_volume(member.volume_id).is_some())
     }
 
+    /// Counts the shards of a new group. Only in a large network can the loss of a tenth erase three volumes of one.
+    pub(crate) fn count_new_shards(&self, candidates: &[Candidate]) -> usize {
+        if candidates.len() >= self.state.rules().wide_group_operator_count { MAX_SHARD_COUNT } else { MIN_SHARD_COUNT }
+    }
+
     /// Returns whether enough of `candidates` may be idle to sign one more group.
     pub(crate) fn has_idle_signers(&self, candidates: &[Candidate]) -> bool {
-        let required_count = (self.state.forming_groups().len() + 1) * SIGNER_COUNT;
+        let busy_count: usize = self.state.forming_groups().iter().map(|group| group.signers.len()).sum();
+        let required_count = busy_count + self.count_new_shards(candidates) * REPLICA_COUNT;
         self.parameters.parity_group_size > 0 && required_count <= candidates.len()
     }
 
@@ -99,9 +107,9 @@ impl Transition<'_> {
     pub(crate) fn start_group(&mut self, members: Vec<GroupMember>, candidates: &[Candidate]) -> bool {
         let first_sequence = self.state.globals.forming_groups.next_sequence;
         let hash = hash_value("parity-group", &(first_sequence, &members));
-        let signers = Default::default();
+        let signers = vec![ShardSigner::default(); self.count_new_shards(candidates) * REPLICA_COUNT];
         let mut group = FormingGroup { hash, first_sequence, members, signers, deadline_ms: 0, replacement_count: 0 };
-        if !(0..SIGNER_COUNT).all(|index| self.draw_signer(&mut group, index, candidates)) {
+        if !(0..group.signers.len()).all(|index| self.draw_signer(&mut group, index, candidates)) {
             return false;
         }
         for member in &group.members {
@@ -109,7 +117,7 @@ impl Transition<'_> {
             self.repeat_version1_saved(member.volume_id);
         }
         let forming = self.get_forming_groups_mut();
-        forming.next_sequence = first_sequence.wrapping_add(SHARD_COUNT as u32);
+        forming.next_sequence = first_sequence.wrapping_add(group.count_shards() as u32);
         forming.groups.push(group);
         true
     }
@@ -120,7 +128,7 @@ impl Transition<'_> {
         let mut excluded_ids = BTreeSet::from_iter(signers.map(|signer| signer.operator_id));
         let volumes = group.members.iter().filter_map(|member| self.state.get_volume(member.volume_id));
         let triples = Vec::from_iter(volumes.map(Volume::get_sorted_holder_ids));
-        for triple in triples.iter().filter(|triple| count_equal(&triples, triple) >= SHARD_COUNT) {
+        for triple in triples.iter().filter(|triple| count_equal(&triples, triple) >= MIN_SHARD_COUNT) {
             let mut shard_indices = (index - index % REPLICA_COUNT..).take(REPLICA_COUNT);
             if shard_indices.all(|other| other == index || triple.contains(&group.signers[other].operator_id)) {
                 excluded_ids.extend(triple);
@@ -147,12 +155,12 @@ impl Transition<'_> {
     }
 
     /// Creates the shards as closed volumes whose one deal is saved and whose three copies are still empty.
-    fn record_shards(&mut self, group: &FormingGroup, digests: ShardDigests) {
+    fn record_shards(&mut self, group: &FormingGroup, digests: &[ShardDigest]) {
         let (group_id, height, size) = (self.state.next_volume_id(), self.height(), compute_shard_size(&group.members));
         let volumes = group.members.iter().filter_map(|member| self.state.get_volume(member.volume_id));
         let expires_at_ms = volumes.map(|volume| volume.expires_at_ms).max().unwrap_or(0);
         let sealing_ms = self.parameters.deadline_ms + compute_sealing_ms(size, self.parameters.min_sealing_rate);
-        for (shard_index, ShardDigest { file_id, sha256 }) in digests.into_iter().enumerate() {
+        for (shard_index, &ShardDigest { file_id, sha256 }) in digests.iter().enumerate() {
             let entry = DealEntry {
                 account_id: SHARD_ACCOUNT_ID,
                 file_id,
@@ -174,13 +182,17 @@ impl Transition<'_> {
             (volume.saved_prefix, volume.closed_height) = (volume.prefix, Some(height));
             volume.expires_at_ms = expires_at_ms;
             volume.parity.shard = Some(Arc::new(Shard { group_id, members: group.members.clone(), entry }));
+            volume.set_group_shard_count(group_id, digests.len());
             volume.replicas.iter_mut().for_each(|holder| holder.seal_deadline_ms = Some(self.now_ms() + sealing_ms));
             self.state.globals.volume_count += 1;
             self.state.put_volume(volume);
         }
         let pending_group = Some(PendingGroup::Sealing { group_id });
         for member in &group.members {
-            self.edit_volume(member.volume_id, |volume| volume.parity.pending_group = pending_group);
+            self.edit_volume(member.volume_id, |volume| {
+                volume.parity.pending_group = pending_group;
+                volume.set_group_shard_count(group_id, digests.len());
+            });
         }
     }
 }

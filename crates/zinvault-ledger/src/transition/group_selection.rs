@@ -9,12 +9,11 @@ use super::assignment::Candidate;
 use super::queues::{ServiceResult, serve_queue};
 use crate::ids::{CHUNK_BYTES, REPLICA_COUNT, Tick, VolumeId};
 use crate::parity::{
-    GroupMember, GroupRequest, SHARD_COUNT, SIGNER_COUNT, SIZE_CLASSES_PER_DOUBLING, compute_shard_size,
-    is_efficient_group, measure_members,
+    GroupMember, GroupRequest, MIN_SHARD_COUNT, SIZE_CLASSES_PER_DOUBLING, compute_shard_size, measure_members,
 };
 use crate::volume::Volume;
 
-/// The members of a group are searched among this multiple of `parity_group_size` requests.
+/// The members of a group are searched among this multiple of a full group's size.
 const SEARCH_WIDTH_FACTOR: usize = 3;
 /// The old shards count for this fraction of their size, so that a merge saves enough to be worth its traffic.
 const MERGE_SAVING_DIVISOR: u64 = 2;
@@ -25,7 +24,7 @@ const MAX_GROUPS_PER_TICK: usize = 16;
 pub(super) fn list_repeated_volumes(volumes: &[&Volume]) -> Vec<VolumeId> {
     let mut triples = Vec::from_iter(volumes.iter().map(|volume| (volume.get_sorted_holder_ids(), volume.id)));
     triples.sort_unstable();
-    let runs = triples.chunk_by(|left, right| left.0 == right.0).filter(|run| run.len() > SHARD_COUNT);
+    let runs = triples.chunk_by(|left, right| left.0 == right.0).filter(|run| run.len() > MIN_SHARD_COUNT);
     runs.flatten().map(|&(_, volume_id)| volume_id).collect()
 }
 
@@ -44,7 +43,9 @@ impl Transition<'_> {
             if !self.has_idle_signers(candidates) {
                 return ServiceResult::Exhausted;
             }
-            let Some(members) = self.select_members(request, tick) else { return ServiceResult::Skipped };
+            let Some(members) = self.select_members(request, tick, self.count_new_shards(candidates)) else {
+                return ServiceResult::Skipped;
+            };
             let shard_size = compute_shard_size(&members);
             if awaited_bytes.is_some_and(|it| it <= shard_size) || !self.start_group(members, candidates) {
                 awaited_bytes.get_or_insert(shard_size);
@@ -59,9 +60,9 @@ impl Transition<'_> {
 
     /// Selects members from `first` on that are at least half as long. All but a full, efficient group must wait until
     /// one of them has been ready for `parity_wait_ms`.
-    fn select_members(&self, first: GroupRequest, tick: Tick) -> Option<Vec<GroupMember>> {
+    fn select_members(&self, first: GroupRequest, tick: Tick, shard_count: usize) -> Option<Vec<GroupMember>> {
         let (parameters, (expiry_class, size_class)) = (self.parameters, first.class);
-        let group_size = parameters.parity_group_size as usize;
+        let group_size = parameters.count_group_members(shard_count) as usize;
         let requests = (self.state.list_group_requests(Bound::Included(first)))
             .take(SEARCH_WIDTH_FACTOR * group_size)
             .take_while(|request| request.class < (expiry_class, size_class + u64::from(SIZE_CLASSES_PER_DOUBLING)));
@@ -76,9 +77,9 @@ impl Transition<'_> {
         }
         let members = Vec::from_iter(volumes.iter().map(|it| GroupMember { volume_id: it.id, prefix: it.prefix }));
         let (chunk_count, max_chunk_count) = measure_members(&members);
-        let is_due = match is_efficient_group(chunk_count, max_chunk_count, parameters) {
+        let is_due = match parameters.is_efficient_group(shard_count, chunk_count, max_chunk_count) {
             true => has_waited || members.len() == group_size,
-            false => has_waited && SIGNER_COUNT as u64 * compute_shard_size(&members) <= saved_bytes,
+            false => has_waited && (shard_count * REPLICA_COUNT) as u64 * compute_shard_size(&members) <= saved_bytes,
         };
         is_due.then_some(members)
     }
@@ -94,7 +95,8 @@ impl Transition<'_> {
                         && self.state.get_volume_summary(member.id).is_some_and(|it| it.uses_group(volume.id))
                 };
                 let members = self.state.list_group_volumes(volume.id).filter(is_covered);
-                (members.collect(), SIGNER_COUNT as u64 * byte_count / MERGE_SAVING_DIVISOR)
+                let copy_count = volume.count_group_shards(volume.id) * REPLICA_COUNT;
+                (members.collect(), copy_count as u64 * byte_count / MERGE_SAVING_DIVISOR)
             }
             // Nothing else protects the volume, so any group is worth its space.
             0 => (vec![volume], u64::MAX),

@@ -42,7 +42,10 @@ impl Transition<'_> {
                 self.apply_loss_report(operator_id, volume_id, replica_root, signing_height)?;
             }
             OperatorAction::SignShards { group_hash, digests } => {
-                self.apply_shard_signature(&operator_id, group_hash, digests)?
+                self.apply_shard_signature(&operator_id, group_hash, digests.into())?
+            }
+            OperatorAction::SignThreeShards { group_hash, digests } => {
+                self.apply_shard_signature(&operator_id, group_hash, digests.into())?
             }
             OperatorAction::ReportStandby { volume_id, standby_id } => {
                 self.apply_standby_report(operator_id, volume_id, standby_id, signing_height)?

@@ -160,7 +160,9 @@ impl Transition<'_> {
         let sealing_rate = candidate.sealing_rate.max(if is_repeated { median_rate } else { 0 });
         let byte_count = volume.count_repair_bytes(parameters);
         let concurrent_bytes = (MAX_CONCURRENT_REPAIRS as u64 - 1) * byte_count.min(parameters.volume_bytes);
-        let input_bytes = if volume.needs_decoding() { parameters.parity_group_size * byte_count } else { 0 };
+        let coverage = volume.parity.coverage.filter(|_| volume.needs_decoding());
+        let input_bytes = byte_count
+            * coverage.map_or(0, |it| parameters.count_group_members(volume.count_group_shards(it.group_id)));
         let sealing_ms =
             compute_sealing_ms(window.used_bytes.max(concurrent_bytes) + byte_count + input_bytes, sealing_rate);
         window.used_bytes += if volume.has_repair_source() { volume.count_window_bytes(parameters) } else { 0 };

@@ -4,7 +4,7 @@ use std::ops::Bound::Unbounded;
 
 use crate::ids::{CHUNK_BYTES, REPLICA_COUNT, Tick};
 use crate::parameters::Parameters;
-use crate::parity::{GroupMember, GroupRequest, SHARD_COUNT};
+use crate::parity::{GroupMember, GroupRequest, MIN_SHARD_COUNT};
 use crate::transition::Transition;
 use crate::transition::assignment::Candidate;
 use crate::volume::Volume;
@@ -43,7 +43,7 @@ fn select_members(transition: &Transition, requests: &[GroupRequest], tick: Tick
         let volume = transition.state.get_volume(request.volume_id)?;
         if volume.parity.pending_group.is_none()
             && volume.count_good_copies() == REPLICA_COUNT
-            && triples.iter().filter(|triple| **triple == volume.get_sorted_holder_ids()).count() < SHARD_COUNT
+            && triples.iter().filter(|triple| **triple == volume.get_sorted_holder_ids()).count() < MIN_SHARD_COUNT
         {
             triples.push(volume.get_sorted_holder_ids());
             members.push(GroupMember { volume_id: volume.id, prefix: volume.prefix });

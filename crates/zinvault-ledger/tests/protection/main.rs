@@ -9,6 +9,7 @@ mod placement;
 mod random_faults;
 mod replacements;
 mod sweeps;
+mod wide_groups;
 
 use zinvault_ledger::ids::{OperatorId, VolumeId};
 use zinvault_ledger::operator::Operator;

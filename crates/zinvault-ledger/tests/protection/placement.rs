@@ -10,7 +10,7 @@ use zinvault_ledger::outcome::Outcome;
 use zinvault_ledger::records::{AccountAction, ProvenKeys};
 use zinvault_ledger::standby::Protection;
 use zinvault_ledger::test_utils::{
-    build_declaration, build_profile, derive_account_id, derive_operator_id, derive_operator_keyring,
+    build_declaration, build_profile, declare_sites, derive_account_id, derive_operator_id, derive_operator_keyring,
     protect_closed_volumes,
 };
 use zinvault_ledger::volume::ReplicaStatus;
@@ -151,7 +151,7 @@ fn no_move_runs_while_repairs_wait_for_windows() {
 fn sites_get_one_copy_each_where_their_shares_allow_it_and_otherwise_two() {
     for (site_count, max_percent) in [(5, 1), (3, 15), (2, 100)] {
         let mut genesis = build_genesis(build_parameters(), 30, 1);
-        (0..30).for_each(|index| genesis.founders[index].declaration = build_declaration(index % site_count));
+        declare_sites(&mut genesis, site_count);
         let mut network = start_archive(genesis, 480);
         network.stop_operators(&[derive_operator_id(0)]);
         network.run_for(REPAIR_DEADLINE_MS);
@@ -168,7 +168,7 @@ fn sites_get_one_copy_each_where_their_shares_allow_it_and_otherwise_two() {
 #[test]
 fn standbys_avoid_the_sites_of_the_other_copies() {
     let mut genesis = build_genesis(build_parameters(), 24, 1);
-    (0..24).for_each(|index| genesis.founders[index].declaration = build_declaration(index % 12));
+    declare_sites(&mut genesis, 12);
     let state = State::from_genesis(&genesis).unwrap();
     for volume in state.list_open_volumes() {
         let operator_ids =

@@ -98,7 +98,7 @@ fn protection_needs_six_attested_copies_which_are_paid_and_give_no_weight() {
 #[test]
 fn only_a_signer_signs_and_only_once_and_for_its_own_group() {
     let (mut chain, _, group) = start_group(build_parity_parameters());
-    let (signer_id, digests) = (group.signers[0].operator_id, derive_shard_digests(&group.hash));
+    let (signer_id, digests) = (group.signers[0].operator_id, derive_shard_digests(&group.hash, 2).try_into().unwrap());
     let outsider_id = chain.state.list_operators().find(|it| group.find_signer_index(&it.id).is_none()).unwrap().id;
     let [outsider, other_fork, valid] = [(outsider_id, group.hash), (signer_id, Hash::ZERO), (signer_id, group.hash)]
         .map(|(id, group_hash)| chain.sign_operator_action(id, OperatorAction::SignShards { group_hash, digests }));
@@ -113,7 +113,7 @@ fn five_signers_cannot_record_wrong_shards_and_a_lone_one_is_excluded() {
     for liar_count in [1, 3, 5] {
         let (mut chain, member_ids, group) = start_group(build_parity_parameters());
         let is_liar = |id| group.find_signer_index(&id).is_some_and(|index| index < liar_count);
-        let filter = |id, digests| Some(if is_liar(id) { derive_shard_digests(&Hash::ZERO) } else { digests });
+        let filter = |id, digests| Some(if is_liar(id) { derive_shard_digests(&Hash::ZERO, 2) } else { digests });
         run_signers(&mut chain, filter, |state| state.forming_groups().iter().all(|it| it.hash != group.hash));
         assert_eq!(count_shards(&chain.state), 0, "liar_count {liar_count}");
         if liar_count == 1 {
@@ -126,7 +126,7 @@ fn five_signers_cannot_record_wrong_shards_and_a_lone_one_is_excluded() {
 #[test]
 fn a_silent_signer_is_replaced_and_the_others_stay() {
     let (mut chain, member_ids, group) = start_group(build_parity_parameters());
-    let signer_ids = group.signers.map(|signer| signer.operator_id);
+    let signer_ids = Vec::from_iter(group.signers.iter().map(|signer| signer.operator_id));
     let filter = |id, digests| (id != signer_ids[0]).then_some(digests);
     run_signers(&mut chain, filter, |state| are_protected(state, &member_ids));
     let shards = chain.state.list_volumes().filter(|volume| volume.is_shard());
@@ -252,7 +252,7 @@ fn five_operators_form_no_group() {
 #[should_panic(expected = "known issue: six colluding signers record wrong shards")]
 fn wrong_shards_protect_nothing_even_if_all_signers_agree() {
     let (mut chain, member_ids, _) = start_group(build_parity_parameters());
-    run_signers(&mut chain, |_, [first, second]| Some([second, first]), |state| state.forming_groups().is_empty());
+    run_signers(&mut chain, |_, digests| Some(vec![digests[1], digests[0]]), |state| state.forming_groups().is_empty());
     run_for_intervals(&mut chain, 20);
     assert!(!are_protected(&chain.state, &member_ids), "known issue: six colluding signers record wrong shards");
 }

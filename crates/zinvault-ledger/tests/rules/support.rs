@@ -137,12 +137,12 @@ pub fn sign_silence_report(
 
 /// The ledger never sees a shard's bytes, so any content of the right size serves.
 fn compute_digests(chain: &mut TestChain, group: &FormingGroup) -> ShardDigests {
-    std::array::from_fn(|index| {
+    Vec::from_iter((0..group.count_shards()).map(|index| {
         let content = generate_file(u64::MAX - index as u64, compute_shard_size(&group.members) as usize);
         chain.holdings.add_file(&content);
         let digest = hash_content(&content);
         ShardDigest { file_id: digest.file_id, sha256: digest.sha256 }
-    })
+    }))
 }
 
 /// Has each online signer of a forming group sign what `filter` makes of the right digests.
@@ -155,8 +155,8 @@ pub fn sign_shards(
         let expected = compute_digests(chain, group);
         let is_online = |id| !chain.offline_ids.contains(id) && chain.state.get_operator(id).is_some();
         for signer in group.signers.iter().filter(|signer| is_online(&signer.operator_id)) {
-            let digests = filter(signer.operator_id, expected).filter(|_| signer.digests.is_none());
-            let action = digests.map(|digests| OperatorAction::SignShards { group_hash: group.hash, digests });
+            let digests = filter(signer.operator_id, expected.clone()).filter(|_| signer.digests.is_none());
+            let action = digests.and_then(|digests| OperatorAction::from_shard_digests(group.hash, &digests));
             batches.extend(action.map(|action| chain.sign_operator_action(signer.operator_id, action)));
         }
     }

@@ -6,7 +6,7 @@ use tokio_util::sync::CancellationToken;
 use zinvault_holder::sealing::WorkClass;
 use zinvault_holder::{EncodingTask, Event};
 use zinvault_ledger::deal::Deal;
-use zinvault_ledger::parity::{SHARD_ACCOUNT_ID, SHARD_COUNT, ShardDigest, ShardDigests, compute_shard_size};
+use zinvault_ledger::parity::{SHARD_ACCOUNT_ID, ShardDigest, ShardDigests, compute_shard_size};
 use zinvault_seal::Hash;
 use zinvault_seal::content::{ContentDigest, ContentHasher};
 
@@ -26,14 +26,15 @@ impl Sealer {
     }
 
     async fn encode_shards(&self, task: &EncodingTask) -> anyhow::Result<ShardDigests> {
-        let EncodingTask { shard_index, sequence, expiry_tick, .. } = *task;
+        let EncodingTask { shard_count, shard_index, sequence, expiry_tick, .. } = *task;
         let (file_id, sha256, size) = (Hash::ZERO, Hash::ZERO, compute_shard_size(&task.members));
         let deal =
             Deal { account_id: SHARD_ACCOUNT_ID, file_id, sha256, size, sequence, expiry_tick, catalog_entry: None };
         let encoder = Encoder::from_state(&self.context, &self.context.chain.get_view().tip.state, &task.members)?;
         let context = self.context.clone();
         let mut writer = run_blocking(move || context.staging.create_large_file(deal)).await?;
-        let (mut stripes, mut hashers) = (encoder.stream_stripes(), <[ContentHasher; SHARD_COUNT]>::default());
+        let (mut stripes, mut hashers) =
+            (encoder.stream_stripes(shard_count), Vec::from_iter((0..shard_count).map(|_| ContentHasher::default())));
         while let Some(shards) = futures::TryStreamExt::try_next(&mut stripes).await? {
             let append_stripe = move || {
                 hashers.iter_mut().zip(&shards).for_each(|(hasher, bytes)| hasher.update(bytes));
@@ -43,8 +44,9 @@ impl Sealer {
         }
         let context = self.context.clone();
         run_blocking(move || {
-            let digests = hashers.map(ContentHasher::finalize);
-            let digests = digests.map(|ContentDigest { file_id, sha256, .. }| ShardDigest { file_id, sha256 });
+            let digests = hashers.into_iter().map(ContentHasher::finalize);
+            let digests =
+                Vec::from_iter(digests.map(|ContentDigest { file_id, sha256, .. }| ShardDigest { file_id, sha256 }));
             let ShardDigest { file_id, sha256 } = digests[shard_index];
             context.staging.add_large_file(writer.with_deal(Deal { file_id, sha256, ..deal }).verify()?)?;
             Ok(digests)

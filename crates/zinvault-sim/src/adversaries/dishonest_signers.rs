@@ -19,7 +19,7 @@ impl Actor for DishonestSigners {
         match action {
             Action::EncodeShards(task) if !world.nodes[index].is_honest => {
                 if task.group_hash.0[0] % 2 == 0 {
-                    let result = Ok(derive_shard_digests(&Hash::ZERO));
+                    let result = Ok(derive_shard_digests(&Hash::ZERO, task.shard_count));
                     world.schedule_holder_event(index, 1, Event::ShardsEncoded { task, result });
                 }
                 None
@@ -29,7 +29,7 @@ impl Actor for DishonestSigners {
     }
 
     fn handle_final_block(&mut self, world: &mut World, block: &Arc<ChainBlock>) {
-        let (state, [wrong, _]) = (block.state(), derive_shard_digests(&Hash::ZERO));
+        let (state, wrong) = (block.state(), derive_shard_digests(&Hash::ZERO, 1)[0]);
         let new_volumes =
             (world.final_state.next_volume_id()..state.next_volume_id()).filter_map(|id| state.get_volume(id));
         for shard in new_volumes.filter_map(|volume| volume.parity.shard.as_ref()) {

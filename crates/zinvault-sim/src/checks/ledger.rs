@@ -11,7 +11,7 @@ use zinvault_ledger::chunk_proof::ReplicaVersion;
 use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::{Height, OperatorId, VolumeId};
 use zinvault_ledger::outcome::Outcome;
-use zinvault_ledger::parity::SHARD_COUNT;
+use zinvault_ledger::parity::MIN_SHARD_COUNT;
 use zinvault_ledger::saved::{RecordedSeal, Saved};
 use zinvault_ledger::state::State;
 use zinvault_ledger::volume::{Replica, Volume};
@@ -197,13 +197,14 @@ fn check_volume(world: &mut World, state: &State, volume_id: VolumeId) {
     }
 }
 
-/// A volume's standbys end with this outcome, so both shards must really be stored.
+/// A volume's standbys end with this outcome, so all shards must really be stored.
 fn check_parity(world: &mut World, state: &State, group_id: VolumeId) {
     let count_copies = |shard: &Volume| {
         let disks = shard.holder_ids().map(|id| &world.nodes[world.get_operator_index(&id)].disk);
         disks.iter().filter(|disk| disk.files.sealed_prefixes.contains(&shard.prefix.deal_root)).count()
     };
-    if state.list_group_volumes(group_id).filter(|it| it.is_shard() && count_copies(it) > 0).count() < SHARD_COUNT {
+    let stored_count = state.list_group_volumes(group_id).filter(|it| it.is_shard() && count_copies(it) > 0).count();
+    if stored_count < state.list_group_shard_ids(group_id).len().max(MIN_SHARD_COUNT) {
         world.report_violation(Property::Durability, format!("parity group {group_id} started without a shard"));
     }
 }

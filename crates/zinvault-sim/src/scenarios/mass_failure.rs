@@ -1,4 +1,4 @@
-//! A tenth of the operators vanishes for good during the peak.
+//! A tenth of the operators, or a whole site, vanishes for good during the peak.
 
 use std::sync::Arc;
 
@@ -22,6 +22,9 @@ use crate::world::World;
 const FAILURE_TIME_MS: u64 = 180_000;
 /// The bytes per second and per founder that repair a tenth of the copies in nine minutes.
 const BASELINE_REPAIR_RATE: u64 = 40_000_000;
+
+/// The sites of `site-failure`.
+const SITE_COUNT: usize = 5;
 
 /// The repair times of `short_volume_ids` and of `refused_volume_ids`.
 const REPAIR_FIGURES: [&str; 2] = ["repair_s", "refused_repair_s"];
@@ -62,7 +65,13 @@ impl MassFailure {
 impl Actor for MassFailure {
     fn handle_timer(&mut self, world: &mut World, _: u64) {
         let operator_count = world.config.operator_count;
-        for offset in sample(&mut world.random, operator_count - self.saboteur_count, operator_count.div_ceil(10)) {
+        let offsets = match world.config.site_count {
+            Some(site_count) => (0..operator_count).step_by(site_count).collect(),
+            None => {
+                sample(&mut world.random, operator_count - self.saboteur_count, operator_count.div_ceil(10)).into_vec()
+            }
+        };
+        for offset in offsets {
             let index = self.saboteur_count + offset;
             world.stop_node(index);
             world.nodes[index].is_destroyed = true;
@@ -111,6 +120,12 @@ impl Actor for MassFailure {
         world.metrics.extra_figures.extend(figures);
         world.metrics.set_figure("refused_volumes", self.refused_volume_ids.len() as f64);
         world.metrics.set_figure("lost_files", lost_file_count.into());
+        if lost_file_count > 0 && world.config.site_count.is_some() {
+            world.report_violation(
+                Property::Durability,
+                format!("the loss of one site has lost {lost_file_count} files"),
+            );
+        }
         world.metrics.set_figure("recoverable_volumes", f64::from(orphaned_count));
         world.metrics.set_figure("storage_factor", compute_storage_factor(&world.final_state));
         for (name, divisor) in [("mean_lossless_tenth_fraction", 10), ("mean_lossless_fifth_fraction", 5)] {
@@ -133,26 +148,34 @@ impl Actor for MassFailure {
     }
 
     fn finish_run(&mut self, world: &mut World) {
+        let deadline_s = to_seconds(get_repair_deadline_ms(world));
         for name in REPAIR_FIGURES {
             let repair_s = world.metrics.extra_figures.get(name).copied();
-            if repair_s.is_none_or(|repair_s| repair_s > to_seconds(REPAIR_DEADLINE_MS)) {
-                let description = format!("{name} is {repair_s:?}, expected at most 15 minutes");
+            if repair_s.is_none_or(|repair_s| repair_s > deadline_s) {
+                let description = format!("{name} is {repair_s:?}, expected at most {deadline_s}");
                 world.report_violation(Property::Durability, description);
             }
         }
     }
 }
 
+/// The 15 minutes hold for the loss of a tenth. A site has twice the copies.
+fn get_repair_deadline_ms(world: &World) -> u64 {
+    REPAIR_DEADLINE_MS * if world.config.site_count.is_some() { 2 } else { 1 }
+}
+
 /// What else works against the repair.
 pub(super) enum Hindrance {
     None,
     Reorgs,
+    WholeSite,
     Sabotage { records_false_progress: bool },
 }
 
 pub(super) fn run_mass_failure(seed: u64, options: &ScenarioOptions, hindrance: Hindrance) -> Metrics {
     let mut config = options.build_config(seed, 1_000, 600);
     config.full_volume_count = 40_000 * config.operator_count / 600;
+    config.site_count = matches!(hindrance, Hindrance::WholeSite).then_some(SITE_COUNT);
     let load = build_filing_load(&config, [(options.compute_duration_ms(&config, 180), true)]);
     if options.baseline {
         let repair = (FAILURE_TIME_MS..FAILURE_TIME_MS + 540_000, BASELINE_REPAIR_RATE * config.operator_count as u64);
@@ -174,7 +197,7 @@ pub(super) fn run_mass_failure(seed: u64, options: &ScenarioOptions, hindrance: 
     }
     simulation.run_until(load.compute_duration_ms() + 2 * REPAIR_DEADLINE_MS, |world| {
         let [is_repaired, is_refused_repaired] = REPAIR_FIGURES.map(|it| world.metrics.extra_figures.contains_key(it));
-        let is_late = world.now_ms() > FAILURE_TIME_MS + REPAIR_DEADLINE_MS;
+        let is_late = world.now_ms() > FAILURE_TIME_MS + get_repair_deadline_ms(world);
         world.metrics.pending_upload_count == 0 && is_repaired && (is_refused_repaired || is_late)
     });
     if let Some(description) = find_pending_uploads(&simulation.world) {

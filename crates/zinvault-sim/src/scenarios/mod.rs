@@ -53,6 +53,8 @@ pub enum Scenario {
     MassFailureSabotage,
     /// The same, and the saboteurs record false progress for the repairs that they stall
     MassFailureFalseProgress,
+    /// One of five declared sites vanishes instead, with a fifth of the operators
+    SiteFailure,
     /// 20% of the weight uploads, steers, withholds and replays its own paid junk, on 30 nodes
     JunkMining,
     /// 20% of the weight, with unlimited CPU, abuses its turns as witness, on 30 nodes
@@ -218,6 +220,7 @@ impl Scenario {
             Self::Latency => latency::run_latency(seed, options),
             Self::LoadSwing => load_swing::run_load_swing(seed, options),
             Self::MassFailure => mass_failure::run_mass_failure(seed, options, Hindrance::None),
+            Self::SiteFailure => mass_failure::run_mass_failure(seed, options, Hindrance::WholeSite),
             Self::MassFailureReorgs => mass_failure::run_mass_failure(seed, options, Hindrance::Reorgs),
             Self::MassFailureSabotage | Self::MassFailureFalseProgress => {
                 let records_false_progress = matches!(self, Self::MassFailureFalseProgress);

@@ -23,7 +23,9 @@ use zinvault_consensus::{Action, ChainBlock, ChainView, Engine, PeerId, StoreWri
 use zinvault_ledger::genesis::Genesis;
 use zinvault_ledger::ids::{Height, OperatorId};
 use zinvault_ledger::state::State;
-use zinvault_ledger::test_utils::{build_genesis, build_state_with_full_volumes, protect_closed_volumes};
+use zinvault_ledger::test_utils::{
+    build_genesis, build_state_with_full_volumes, declare_sites, protect_closed_volumes,
+};
 
 pub use self::backend::{SimBackend, make_signer, make_vote_signature, trust_batch};
 use self::bulk::BulkGossip;
@@ -87,6 +89,7 @@ impl World {
     pub fn new(config: WorldConfig) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(config.seed);
         let mut genesis = build_genesis(config.parameters.clone(), config.operator_count, config.account_count);
+        config.site_count.into_iter().for_each(|site_count| declare_sites(&mut genesis, site_count));
         // The network id seeds the witness schedule and the assignment of holders.
         genesis.founders[0].profile.url = format!("http://seed-{}.invalid", config.seed);
         let genesis_state = protect_closed_volumes(&build_state_with_full_volumes(&genesis, config.full_volume_count));

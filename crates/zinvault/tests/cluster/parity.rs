@@ -1,5 +1,6 @@
 //! Files that parity protects survive the destruction of all their holders.
 
+use std::collections::BTreeSet;
 use std::time::Instant;
 
 use serde_json::Value;
@@ -45,6 +46,23 @@ fn three_destroyed_holders_lose_no_file_and_no_receipt() {
     assert_eq!(poll_until(devnet.get_intervals(6), fetch_receipt), Some("saved".into()), "before the repair");
     assert_repaired(&devnet, &files, &dead_nodes, failure_time);
     assert_eq!(poll_until(devnet.get_intervals(6), fetch_receipt), Some("saved".into()), "after the repair");
+}
+
+#[test]
+#[ignore = "starts fifty nodes"]
+fn a_large_network_forms_three_shards_and_decodes_from_them() {
+    let devnet =
+        Devnet::start("--operators 50 --set volume_bytes=200000 --set parity_group_size=2 --set standby_count=0");
+    // Each file fills a volume, and the three form one group.
+    let files = Vec::from_iter((0..3).flat_map(|round| save_files(&devnet, 1, 250_000 + round)));
+    wait_until("the parity is final", devnet.get_intervals(200), || {
+        files.iter().all(|file| devnet.get_file_status(&file.file_id)["protection"] == "parity")
+    });
+    let dead_nodes = Vec::from_iter(BTreeSet::from_iter(files.iter().flat_map(|file| file.holders.iter().copied())));
+    let failure_time = Instant::now();
+    devnet.kill_nodes(&dead_nodes);
+    dead_nodes.iter().for_each(|&index| std::fs::remove_dir_all(&devnet.cluster.nodes[index].data_dir).unwrap());
+    assert_repaired(&devnet, &files, &dead_nodes, failure_time);
 }
 
 #[test]

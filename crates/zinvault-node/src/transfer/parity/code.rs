@@ -2,7 +2,6 @@
 
 use anyhow::Context;
 use reed_solomon_simd::{ReedSolomonDecoder, ReedSolomonEncoder};
-use zinvault_ledger::parity::SHARD_COUNT;
 
 /// The bytes of each input that the library handles in one call, which keeps its buffers in the CPU cache.
 const SLICE_LENGTH: usize = 32 << 10;
@@ -12,12 +11,12 @@ fn list_slices(length: usize) -> impl Iterator<Item = std::ops::Range<usize>> {
 }
 
 /// Computes the shards' bytes from the same range of all `members`.
-pub(super) fn encode_stripe(members: &[Vec<u8>]) -> anyhow::Result<[Vec<u8>; SHARD_COUNT]> {
+pub(super) fn encode_stripe(members: &[Vec<u8>], shard_count: usize) -> anyhow::Result<Vec<Vec<u8>>> {
     let length = members.first().map_or(0, Vec::len);
-    let mut shards = std::array::from_fn(|_| Vec::with_capacity(length));
-    let mut encoder = ReedSolomonEncoder::new(members.len(), SHARD_COUNT, SLICE_LENGTH)?;
+    let mut shards = Vec::from_iter((0..shard_count).map(|_| Vec::with_capacity(length)));
+    let mut encoder = ReedSolomonEncoder::new(members.len(), shard_count, SLICE_LENGTH)?;
     for slice in list_slices(length) {
-        encoder.reset(members.len(), SHARD_COUNT, slice.len())?;
+        encoder.reset(members.len(), shard_count, slice.len())?;
         members.iter().try_for_each(|member| encoder.add_original_shard(&member[slice.clone()]))?;
         let result = encoder.encode()?;
         shards.iter_mut().zip(result.recovery_iter()).for_each(|(shard, bytes)| shard.extend_from_slice(bytes));
@@ -28,14 +27,15 @@ pub(super) fn encode_stripe(members: &[Vec<u8>]) -> anyhow::Result<[Vec<u8>; SHA
 /// Computes the bytes of the member at `target_index` from `member_count` inputs. The shards follow the members.
 pub(super) fn decode_stripe(
     member_count: usize,
+    shard_count: usize,
     target_index: usize,
     inputs: &[(usize, Vec<u8>)],
 ) -> anyhow::Result<Vec<u8>> {
     let length = inputs.first().map_or(0, |(_, bytes)| bytes.len());
     let mut target = Vec::with_capacity(length);
-    let mut decoder = ReedSolomonDecoder::new(member_count, SHARD_COUNT, SLICE_LENGTH)?;
+    let mut decoder = ReedSolomonDecoder::new(member_count, shard_count, SLICE_LENGTH)?;
     for slice in list_slices(length) {
-        decoder.reset(member_count, SHARD_COUNT, slice.len())?;
+        decoder.reset(member_count, shard_count, slice.len())?;
         for (index, bytes) in inputs {
             match index.checked_sub(member_count) {
                 None => decoder.add_original_shard(*index, &bytes[slice.clone()])?,

@@ -1,8 +1,8 @@
-//! Streams the bytes of both shards of a group.
+//! Streams the bytes of all shards of a group.
 
 use futures::stream::BoxStream;
 use futures::{StreamExt, future, stream};
-use zinvault_ledger::parity::{GroupMember, Region, SHARD_COUNT};
+use zinvault_ledger::parity::{GroupMember, Region};
 use zinvault_ledger::state::State;
 
 use super::code::encode_stripe;
@@ -23,7 +23,7 @@ impl Encoder {
     }
 
     /// Yields the shards' stripes in order.
-    pub fn stream_stripes(&self) -> BoxStream<'_, anyhow::Result<[Vec<u8>; SHARD_COUNT]>> {
+    pub fn stream_stripes(&self, shard_count: usize) -> BoxStream<'_, anyhow::Result<Vec<Vec<u8>>>> {
         let stripes = Region::ALL.into_iter().flat_map(|region| {
             let length = region.compute_length(&self.members);
             (0..length).step_by(STRIPE_BYTES as usize).map(move |it| (region, it..length.min(it + STRIPE_BYTES)))
@@ -31,7 +31,7 @@ impl Encoder {
         let results = stream::iter(Vec::from_iter(stripes)).map(move |(region, range)| async move {
             let reads = Vec::from_iter(self.inputs.iter().map(|input| input.read_range(region, range.clone())));
             let members = future::try_join_all(reads).await?;
-            run_blocking(move || encode_stripe(&members)).await
+            run_blocking(move || encode_stripe(&members, shard_count)).await
         });
         results.buffered(CONCURRENT_STRIPES).boxed()
     }

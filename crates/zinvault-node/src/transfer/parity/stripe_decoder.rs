@@ -6,7 +6,7 @@ use anyhow::bail;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::sync::Semaphore;
-use zinvault_ledger::parity::{GroupMember, Region, SHARD_COUNT};
+use zinvault_ledger::parity::{GroupMember, Region};
 use zinvault_ledger::state::State;
 use zinvault_ledger::volume::Volume;
 
@@ -17,6 +17,7 @@ use crate::{NodeContext, run_blocking};
 
 pub(super) struct StripeDecoder {
     members: Vec<GroupMember>,
+    shard_count: usize,
     target_index: usize,
     /// The other members and then the shards, each with its index in the code.
     inputs: Vec<(usize, GroupInput)>,
@@ -24,8 +25,13 @@ pub(super) struct StripeDecoder {
 }
 
 impl StripeDecoder {
-    pub fn new(members: Vec<GroupMember>, target_index: usize, inputs: Vec<(usize, GroupInput)>) -> Self {
-        Self { members, target_index, inputs, permits: Semaphore::new(CONCURRENT_STRIPES) }
+    pub fn new(
+        members: Vec<GroupMember>,
+        shard_count: usize,
+        target_index: usize,
+        inputs: Vec<(usize, GroupInput)>,
+    ) -> Self {
+        Self { members, shard_count, target_index, inputs, permits: Semaphore::new(CONCURRENT_STRIPES) }
     }
 
     /// Returns `None` if no group covers `volume`.
@@ -33,12 +39,13 @@ impl StripeDecoder {
         let group_id = volume.parity.coverage?.group_id;
         let members = state.find_group_members(group_id)?;
         let target_index = members.iter().position(|member| member.volume_id == volume.id)?;
-        let shards = (group_id..).take(SHARD_COUNT).map(|volume_id| (volume_id, None));
+        let shard_count = volume.count_group_shards(group_id);
+        let shards = (group_id..).take(shard_count).map(|volume_id| (volume_id, None));
         let volumes = members.iter().map(|member| (member.volume_id, Some(member.prefix))).chain(shards).enumerate();
         let inputs = volumes.filter(|(index, _)| *index != target_index).filter_map(|(index, (volume_id, prefix))| {
             Some((index, GroupInput::from_state(context, state, volume_id, prefix).ok()?))
         });
-        Some(Self::new(members.to_vec(), target_index, inputs.collect()))
+        Some(Self::new(members.to_vec(), shard_count, target_index, inputs.collect()))
     }
 
     pub fn get_target(&self) -> &GroupMember {
@@ -56,10 +63,10 @@ impl StripeDecoder {
         (start < length).then(|| start..length.min(start + STRIPE_BYTES))
     }
 
-    /// Reads all inputs at once and uses the first that arrive, so a second lost volume causes no delay.
+    /// Reads all inputs at once and uses the first that arrive, so further lost volumes cause no delay.
     pub async fn fetch_and_decode(&self, region: Region, range: Range<u64>) -> anyhow::Result<Vec<u8>> {
         let _permit = self.permits.acquire().await?;
-        let (member_count, target_index) = (self.members.len(), self.target_index);
+        let (member_count, shard_count, target_index) = (self.members.len(), self.shard_count, self.target_index);
         let (offset, mut reads) = (region.compute_offset(&self.members), FuturesUnordered::new());
         for (index, input) in &self.inputs {
             let read = match *index < member_count {
@@ -80,6 +87,6 @@ impl StripeDecoder {
             }
         }
         drop(reads);
-        run_blocking(move || decode_stripe(member_count, target_index, &stripes)).await
+        run_blocking(move || decode_stripe(member_count, shard_count, target_index, &stripes)).await
     }
 }

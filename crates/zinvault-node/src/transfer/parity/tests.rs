@@ -28,20 +28,20 @@ struct TestGroup {
 }
 
 impl TestGroup {
-    async fn start(edit_shard: impl Fn(&mut Vec<u8>)) -> Self {
+    async fn start(shard_count: usize, edit_shard: impl Fn(&mut Vec<u8>)) -> Self {
         let sizes: [&[usize]; 3] = [&[0, 1, 1_025, (5 << 20) + 7, 16_385], &[1 << 20, (1 << 20) + 1, 300_000], &[9]];
-        Self::start_with_sizes(sizes, edit_shard).await
+        Self::start_with_sizes(sizes, shard_count, edit_shard).await
     }
 
-    async fn start_with_sizes(sizes: [&[usize]; 3], edit_shard: impl Fn(&mut Vec<u8>)) -> Self {
+    async fn start_with_sizes(sizes: [&[usize]; 3], shard_count: usize, edit_shard: impl Fn(&mut Vec<u8>)) -> Self {
         let holders =
             Vec::from_iter((1..).zip(sizes).map(|(seed, sizes)| TestHolder::start(seed, &seal_files(sizes, 0))));
         let members = holders.iter().map(|it| GroupMember { volume_id: 0, prefix: get_prefix(it) }).collect();
         let mut group = Self { reader: TestHolder::start(10, &seal_files(&[1], 0)), members, holders };
         let inputs = (0..sizes.len()).map(|index| group.create_input(index)).collect();
         let encoder = Encoder { members: group.members.clone(), inputs };
-        let stripes: Vec<_> = encoder.stream_stripes().try_collect().await.unwrap();
-        for shard_index in 0..2 {
+        let stripes: Vec<_> = encoder.stream_stripes(shard_count).try_collect().await.unwrap();
+        for shard_index in 0..shard_count {
             let mut shard = Vec::from_iter(stripes.iter().map(|stripe| &stripe[shard_index][..])).concat();
             assert_eq!(shard.len() as u64, compute_shard_size(&group.members));
             edit_shard(&mut shard);
@@ -64,7 +64,7 @@ impl TestGroup {
     fn create_stripe_decoder(&self, lost_indices: &[usize]) -> StripeDecoder {
         let indices = (0..self.holders.len()).filter(|index| !lost_indices.contains(index));
         let inputs = indices.map(|index| (index, self.create_input(index))).collect();
-        StripeDecoder::new(self.members.clone(), lost_indices[0], inputs)
+        StripeDecoder::new(self.members.clone(), self.holders.len() - self.members.len(), lost_indices[0], inputs)
     }
 
     /// Makes `network` answer with the stripes of member 0 after `edit_stripe`. Also returns its request count.
@@ -113,7 +113,7 @@ fn get_prefix(holder: &TestHolder) -> zinvault_ledger::deal::VolumePrefix {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_member_decodes_without_any_second_volume_but_not_without_a_third() {
-    let group = TestGroup::start(|_| ()).await;
+    let group = TestGroup::start(2, |_| ()).await;
     for (index, lost_indices) in [[0, 1], [0, 4], [1, 3], [1, 2], [2, 0], [2, 2]].iter().enumerate() {
         group.decode_member(lost_indices, index % 2 == 0).await.unwrap();
     }
@@ -121,14 +121,23 @@ async fn a_member_decodes_without_any_second_volume_but_not_without_a_third() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn with_three_shards_a_member_decodes_without_any_two_more_volumes() {
+    let group = TestGroup::start(3, |_| ()).await;
+    for lost_indices in [[0, 1, 2], [1, 3, 4], [2, 0, 5]] {
+        group.decode_member(&lost_indices, true).await.unwrap();
+    }
+    group.decode_member(&[1, 2, 3, 5], true).await.unwrap_err();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_wrong_shard_yields_an_error() {
-    let group = TestGroup::start(|shard| shard[5_000] ^= 1).await;
+    let group = TestGroup::start(2, |shard| shard[5_000] ^= 1).await;
     group.decode_member(&[1], true).await.unwrap_err();
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn peers_share_the_decoding_and_cannot_corrupt_or_fail_it() {
-    let group = TestGroup::start_with_sizes([&[(3 << 20) + 7; 8], &[300_000], &[9]], |_| ()).await;
+    let group = TestGroup::start_with_sizes([&[(3 << 20) + 7; 8], &[300_000], &[9]], 2, |_| ()).await;
     let edits: [StripeEdit; 4] =
         [Ok, |bytes| Ok(vec![7; bytes.len()]), |bytes| Ok(bytes[1..].to_vec()), |_| Err(Refusal::NotStored)];
     for (holder, edit_stripe) in group.holders[1..].iter().zip(edits) {
@@ -150,9 +159,10 @@ fn entries_and_outboards_fit_their_regions() {
 #[test]
 fn the_code_matches_its_vector() {
     let build_member = |seed: u32| Vec::from_iter((0..1_024u32).map(|index| (index * (seed + 3) / 7) as u8));
-    let shards = code::encode_stripe(&Vec::from_iter((0..16).map(build_member))).unwrap();
-    assert_eq!(
-        hash_content(&shards.concat()).file_id.to_string(),
-        "eedf2b483752c4d913b6daf79b3c1abbcd4a60d06d0ca1a2565b3afe46510689"
-    );
+    let hash_shards = |member_count, shard_count| {
+        let shards = code::encode_stripe(&Vec::from_iter((0..member_count).map(build_member)), shard_count).unwrap();
+        hash_content(&shards.concat()).file_id.to_string()
+    };
+    assert_eq!(hash_shards(16, 2), "eedf2b483752c4d913b6daf79b3c1abbcd4a60d06d0ca1a2565b3afe46510689");
+    assert_eq!(hash_shards(24, 3), "4236f64eb04edd60fcd91dd4ae609899e75f8ea5efaea90afae8e61ab77fddac");
 }

@@ -27,7 +27,7 @@ impl World {
     pub(super) fn encode_shards(&mut self, index: NodeIndex, task: EncodingTask) {
         let mut volumes = task.members.iter().map(|member| self.final_state.get_volume(member.volume_id));
         let (delay_ms, result) = if volumes.all(|volume| volume.is_some_and(|it| self.can_fetch_volume(index, it))) {
-            let digests = derive_shard_digests(&task.group_hash);
+            let digests = derive_shard_digests(&task.group_hash, task.shard_count);
             self.nodes[index].disk.files.staged_shard_ids.insert(digests[task.shard_index].file_id);
             let input_bytes: u64 = task.members.iter().map(|member| member.prefix.chunk_count * CHUNK_BYTES).sum();
             (input_bytes / GROUP_FETCH_BYTES_PER_MS, Ok(digests))
