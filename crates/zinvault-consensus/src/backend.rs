@@ -5,9 +5,9 @@ use std::sync::Arc;
 use zinvault_ledger::batch::{Batch, VerifiedBatch};
 use zinvault_ledger::block::Block;
 use zinvault_ledger::certificate::Certificate;
-use zinvault_ledger::crypto::{self, Keyring, Signature, SignatureCheck, SigningDigest, VrfProof};
+use zinvault_ledger::crypto::{self, Keyring, Signature, SignatureCheck, SigningDigest};
 use zinvault_ledger::error::{BatchError, BlockError, FormatError};
-use zinvault_ledger::header::WitnessProof;
+use zinvault_ledger::header::{WitnessProof, WitnessSubject};
 use zinvault_ledger::ids::{Height, NetworkId};
 use zinvault_ledger::light::{ChainProofError, FinalityProof, TrustedVoters};
 use zinvault_ledger::lottery;
@@ -41,21 +41,16 @@ pub trait Backend {
         trusted.verify_finality_with(proof, |checks| self.verify_votes(checks))
     }
 
-    /// See [`Keyring::prove_vrf`].
-    fn prove_vrf(&self, keyring: &Keyring, digest: &SigningDigest) -> VrfProof {
-        keyring.prove_vrf(digest)
-    }
-
     /// See [`lottery::verify_witness`].
     fn verify_witness(
         &self,
         network_id: &NetworkId,
         voters: &VoterSet,
         height: Height,
-        block_hash: &Hash,
+        subject: &WitnessSubject,
         witness: &WitnessProof,
     ) -> Result<(), BlockError> {
-        lottery::verify_witness(network_id, voters, height, block_hash, witness)
+        lottery::verify_witness(network_id, voters, height, subject, witness)
     }
 
     /// See [`Batch::compute_hash`].

@@ -20,6 +20,9 @@ const LATENCY_SAMPLE_COUNT: usize = 8;
 /// The index of the sample that counts, among those sorted. A minority of slow witnesses rarely moves it.
 const LATENCY_QUANTILE_INDEX: usize = 2;
 
+/// The number of rounds whose vote step is kept.
+const VOTE_STEP_SAMPLE_COUNT: usize = 9;
+
 /// The moving average of the time for which inputs wait for the engine.
 #[derive(Debug, Default)]
 pub(crate) struct QueueDelay {
@@ -109,6 +112,38 @@ impl WitnessLatency {
             self.samples_ms.resize(LATENCY_SAMPLE_COUNT, 0);
             self.typical_ms = *Vec::from(self.samples_ms.clone()).select_nth_unstable(LATENCY_QUANTILE_INDEX).1;
         }
+    }
+}
+
+/// How long it has recently taken from this node's precommit until it had those of a quorum.
+#[derive(Debug, Default)]
+pub(crate) struct VoteStep {
+    /// Newest first.
+    samples_ms: VecDeque<u64>,
+    /// The target's height and the time of the precommit that waits for its quorum.
+    open_precommit: Option<(Height, u64)>,
+}
+
+impl VoteStep {
+    pub fn record_precommit(&mut self, now_ms: u64, target_height: Height, certified_height: Height) {
+        let is_repeated = self.open_precommit.is_some_and(|(height, _)| height == target_height);
+        if target_height > certified_height && !is_repeated {
+            self.open_precommit = Some((target_height, now_ms));
+        }
+    }
+
+    pub fn record_certified_height(&mut self, now_ms: u64, certified_height: Height) {
+        if let Some((_, start_ms)) = self.open_precommit.take_if(|(height, _)| *height <= certified_height) {
+            self.samples_ms.push_front(now_ms - start_ms);
+            self.samples_ms.truncate(VOTE_STEP_SAMPLE_COUNT);
+        }
+    }
+
+    /// Returns the median, or zero without a sample.
+    pub fn get_typical_ms(&self) -> u64 {
+        let mut samples_ms = Vec::from(self.samples_ms.clone());
+        samples_ms.sort_unstable();
+        samples_ms.get(samples_ms.len() / 2).copied().unwrap_or(0)
     }
 }
 

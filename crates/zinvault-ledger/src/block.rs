@@ -10,8 +10,9 @@ use zinvault_seal::Hash;
 use crate::activation::Activation;
 use crate::chunk_proof::ChunkProof;
 use crate::codec::hash_value;
-use crate::header::{Header, SignedHeader};
+use crate::header::{Header, SignedHeader, WitnessSubject};
 use crate::ids::VolumeId;
+use crate::rules::Rules;
 
 /// The most batches in one block.
 pub const MAX_BLOCK_BATCHES: usize = 16_384;
@@ -43,6 +44,12 @@ impl TicketProof {
     /// Computes the ticket, which is the sealed chunk's leaf hash. A lower hash is due no later.
     pub fn compute_ticket(&self) -> Hash {
         self.proof.chunk.compute_leaf()
+    }
+
+    /// Computes [`WitnessSubject::challenge_seed`] for the block of `header`, which this ticket wins.
+    pub(crate) fn compute_challenge_seed(&self, header: &Header) -> Option<Hash> {
+        (Rules::for_version(header.protocol_version).derives_challenge_from_ticket)
+            .then(|| hash_value("challenge-seed", &(header.parent_hash, self.compute_ticket())))
     }
 
     /// Computes the first leaf under a header's `records_root`.
@@ -87,6 +94,12 @@ impl Block {
     /// Computes the block hash.
     pub fn compute_hash(&self) -> Hash {
         self.header().compute_hash()
+    }
+
+    /// Computes what a witness signs.
+    pub fn compute_witness_subject(&self) -> WitnessSubject {
+        let challenge_seed = self.ticket.compute_challenge_seed(self.header());
+        WitnessSubject { block_hash: self.compute_hash(), challenge_seed }
     }
 
     /// Returns whether the header commits to the other fields. If not, the sender altered them, and

@@ -83,7 +83,7 @@ pub fn verify_signatures(checks: &[SignatureCheck]) -> bool {
 /// A VRF output with its proof.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct VrfProof {
-    /// A canonically encoded group element. Only one value verifies for a given key and digest.
+    /// A canonically encoded group element. Only one value verifies for a given key and input.
     pub pre_output: [u8; 32],
     /// The proof of `pre_output`, which its signer can vary.
     pub proof: [u8; 64],
@@ -97,15 +97,15 @@ impl VrfProof {
 }
 
 impl VrfPublicKey {
-    /// Returns whether `proof` holds this key's output for `digest`.
-    pub fn verify(&self, digest: &SigningDigest, proof: &VrfProof) -> bool {
+    /// Returns whether `proof` holds this key's output for `input`, and signs `message`.
+    pub fn verify(&self, input: &SigningDigest, message: &SigningDigest, proof: &VrfProof) -> bool {
         let (Ok(key), Ok(dleq_proof)) =
             (schnorrkel::PublicKey::from_bytes(&self.0), VRFProof::from_bytes(&proof.proof))
         else {
             return false;
         };
         let pre_output = VRFPreOut(proof.pre_output);
-        key.vrf_verify_extra(make_transcript(digest), &pre_output, &dleq_proof, make_transcript(digest)).is_ok()
+        key.vrf_verify_extra(make_transcript(input), &pre_output, &dleq_proof, make_transcript(message)).is_ok()
     }
 
     /// Returns whether the key is a group element other than the identity.
@@ -168,13 +168,13 @@ impl Keyring {
         Signature(self.signing_key.sign(&digest.0.0).to_bytes())
     }
 
-    /// Evaluates the VRF on `digest`.
-    pub fn prove_vrf(&self, digest: &SigningDigest) -> VrfProof {
+    /// Evaluates the VRF on `input`. The proof also signs `message`, on which the output does not depend.
+    pub fn prove_vrf(&self, input: &SigningDigest, message: &SigningDigest) -> VrfProof {
         use rand_chacha_vrf::rand_core::SeedableRng;
 
-        // Schnorrkel derives its nonce from the secret key and the transcript, so a constant generator is safe.
-        let extra = attach_rng(make_transcript(digest), rand_chacha_vrf::ChaCha20Rng::from_seed([0; 32]));
-        let (in_out, proof, _) = self.vrf_keypair.vrf_sign_extra(make_transcript(digest), extra);
+        // Schnorrkel derives its nonce from the secret key, the input and the message, so a constant generator is safe.
+        let extra = attach_rng(make_transcript(message), rand_chacha_vrf::ChaCha20Rng::from_seed([0; 32]));
+        let (in_out, proof, _) = self.vrf_keypair.vrf_sign_extra(make_transcript(input), extra);
         VrfProof { pre_output: in_out.to_preout().to_bytes(), proof: proof.to_bytes() }
     }
 }
@@ -222,15 +222,18 @@ mod tests {
     }
 
     #[test]
-    fn vrf_is_deterministic_and_bound_to_key_and_digest() {
+    fn vrf_is_deterministic_and_bound_to_key_input_and_message() {
         let (keyring, other) = (Keyring::from_seed(&[1; 32]), Keyring::from_seed(&[2; 32]));
-        let proof = keyring.prove_vrf(&make_digest(1));
-        assert_eq!(proof, keyring.prove_vrf(&make_digest(1)));
-        assert!(keyring.vrf_public_key().verify(&make_digest(1), &proof));
-        assert!(!keyring.vrf_public_key().verify(&make_digest(2), &proof));
-        assert!(!other.vrf_public_key().verify(&make_digest(1), &proof));
-        let swapped = VrfProof { pre_output: other.prove_vrf(&make_digest(1)).pre_output, ..proof };
-        assert!(!keyring.vrf_public_key().verify(&make_digest(1), &swapped));
+        let [input, message, third] = [1, 2, 3].map(make_digest);
+        let proof = keyring.prove_vrf(&input, &message);
+        assert_eq!(proof, keyring.prove_vrf(&input, &message));
+        assert!(keyring.vrf_public_key().verify(&input, &message, &proof));
+        assert!(!keyring.vrf_public_key().verify(&third, &message, &proof));
+        assert!(!keyring.vrf_public_key().verify(&input, &third, &proof));
+        assert!(!other.vrf_public_key().verify(&input, &message, &proof));
+        let swapped = VrfProof { pre_output: other.prove_vrf(&input, &message).pre_output, ..proof };
+        assert!(!keyring.vrf_public_key().verify(&input, &message, &swapped));
+        assert_eq!(keyring.prove_vrf(&input, &third).compute_output(), proof.compute_output());
     }
 
     #[test]

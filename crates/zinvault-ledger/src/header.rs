@@ -15,7 +15,24 @@ use crate::version::{PROTOCOL_VERSION, ProtocolVersion, UnsupportedVersion};
 /// Follows the version at the start of an encoded header. Version 1 starts with its height, which is never as large.
 const VERSION_MARKER: [u8; 7] = [0xFF; 7];
 
-/// A witness's VRF proof over a block hash.
+/// What a witness signs of a block.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct WitnessSubject {
+    pub block_hash: Hash,
+    /// The hash of the parent's hash and the winning ticket. It is the VRF's input, so that a witness cannot vary the
+    /// challenge by varying the block. Before version 5 it is `None`, and `block_hash` is the input.
+    pub challenge_seed: Option<Hash>,
+}
+
+impl WitnessSubject {
+    /// Computes the VRF's input, and the message that the VRF's proof signs.
+    pub(crate) fn compute_digests(&self, network_id: &NetworkId) -> (SigningDigest, SigningDigest) {
+        let message = SigningDigest::new("witness", network_id, &self.block_hash);
+        (self.challenge_seed.map_or(message, |seed| SigningDigest::new("challenge", network_id, &seed)), message)
+    }
+}
+
+/// A witness's VRF proof, which signs a block's hash and yields the next challenge.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct WitnessProof {
     /// The witness's rank in the schedule of the witnessed block's height.
@@ -24,9 +41,10 @@ pub struct WitnessProof {
 }
 
 impl WitnessProof {
-    /// Computes the VRF input for `block_hash`.
-    pub fn compute_digest(network_id: &NetworkId, block_hash: &Hash) -> SigningDigest {
-        SigningDigest::new("witness", network_id, block_hash)
+    /// Witnesses `subject` with the VRF key of `keyring`.
+    pub fn new(network_id: &NetworkId, keyring: &Keyring, rank: u16, subject: &WitnessSubject) -> Self {
+        let (input, message) = subject.compute_digests(network_id);
+        Self { rank, vrf: keyring.prove_vrf(&input, &message) }
     }
 
     /// Computes the challenge under which the tickets for the next block are sealed.

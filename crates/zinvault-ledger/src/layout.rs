@@ -172,12 +172,15 @@ define_layouts! {
             queue_growth: Default::default(),
             expiry_lag_ms: 0,
             moves: Default::default(),
+            challenge_seed: None,
+            mean_block_interval_us: 0,
         }
         version4 adds { expiry_lag_ms }
         version5 adds {
             deferred_work,
             moves,
             queue_growth,
+            challenge_seed, mean_block_interval_us,
         } within { forming_groups }
     }
 

@@ -7,7 +7,7 @@ use zinvault_seal::Hash;
 use crate::block::{TicketKind, TicketProof};
 use crate::deal::VolumePrefix;
 use crate::error::BlockError;
-use crate::header::WitnessProof;
+use crate::header::{WitnessProof, WitnessSubject};
 use crate::ids::{Height, NetworkId, OperatorId, VolumeId};
 use crate::random::{RandomStream, read_u64};
 use crate::state::State;
@@ -33,6 +33,23 @@ impl TicketRange {
     pub fn ticket_count(&self) -> u64 {
         self.positions.end - self.positions.start
     }
+}
+
+/// What a ticket is worth. The lower one wins.
+///
+/// From version 5, the few best tickets are all *prompt*: due without a delay. The witness chooses among them by
+/// `score`, so the time to a block hardly depends on the draw.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct TicketDraw {
+    /// From the start of the lottery until the ticket is due.
+    pub delay_ms: u64,
+    /// The score of an operator's best ticket is exponentially distributed, at a rate proportional to its weight.
+    pub score: u64,
+}
+
+impl TicketDraw {
+    /// The mean of the lowest score among all voters.
+    pub const MEAN_BEST_SCORE: u64 = 1 << 20;
 }
 
 impl State {
@@ -67,20 +84,28 @@ impl State {
     ///
     /// Returns `None` if the operator has no weight or no tickets.
     pub fn compute_due_ms(&self, operator_id: &OperatorId, ticket: &TicketProof, witness_rank: u16) -> Option<u64> {
+        let delay_ms = self.evaluate_ticket(operator_id, ticket)?.delay_ms;
+        Some(self.compute_lottery_start_ms(witness_rank).saturating_add(delay_ms))
+    }
+
+    /// Returns `None` if the operator has no weight or no tickets.
+    pub fn evaluate_ticket(&self, operator_id: &OperatorId, ticket: &TicketProof) -> Option<TicketDraw> {
         let (voters, is_fallback) = (self.child_voters(), self.is_fallback_ticket(operator_id, ticket));
         let (_, voter) = voters.find_voter(operator_id)?;
         let ticket_count = match is_fallback {
             true => 1,
             false => self.list_ticket_ranges(operator_id).iter().map(TicketRange::ticket_count).sum(),
         };
-        let fixed_delay_ms = self.compute_fixed_delay_ms(operator_id, is_fallback);
-        let mean_delay_ms = u128::from(self.pace().lottery_mean_ms * ticket_count)
-            * u128::from(voters.compute_total_weight())
-            / u128::from(voter.weight);
-        let delay_ms =
-            compute_exponential_variate(&ticket.compute_ticket()).saturating_mul(mean_delay_ms) >> LOG_PRECISION;
-        let due_ms = u128::from(self.compute_lottery_start_ms(witness_rank)) + u128::from(fixed_delay_ms) + delay_ms;
-        (ticket_count > 0).then(|| due_ms.try_into().unwrap_or(u64::MAX))
+        let (variate, total_weight) =
+            (compute_exponential_variate(&ticket.compute_ticket()), voters.compute_total_weight());
+        let scale_variate = |unit: u64| {
+            let mean = u128::from(unit * ticket_count) * u128::from(total_weight) / u128::from(voter.weight);
+            u64::try_from(variate.saturating_mul(mean) >> LOG_PRECISION).unwrap_or(u64::MAX)
+        };
+        let mean_ms = self.pace().lottery_mean_ms;
+        let delay_ms = (scale_variate(mean_ms).saturating_sub(self.rules().prompt_ticket_percent * mean_ms / 100))
+            .saturating_add(self.compute_fixed_delay_ms(operator_id, is_fallback));
+        (ticket_count > 0).then(|| TicketDraw { delay_ms, score: scale_variate(TicketDraw::MEAN_BEST_SCORE) })
     }
 
     /// Computes the part of a ticket's delay that does not depend on its hash.
@@ -99,14 +124,14 @@ impl State {
         if is_delayed { self.parameters().idle_delay_ms } else { 0 }
     }
 
-    /// Computes the time from the start of the lottery until `ticket` is due.
-    pub fn compute_ticket_delay_ms(&self, operator_id: &OperatorId, ticket: &TicketProof) -> Option<u64> {
-        Some(self.compute_due_ms(operator_id, ticket, 0)? - self.compute_lottery_start_ms(0))
+    /// Returns what the tip's witness signs.
+    pub fn get_witness_subject(&self) -> WitnessSubject {
+        WitnessSubject { block_hash: self.tip_hash(), challenge_seed: self.globals.challenge_seed }
     }
 
     /// Checks that `proof` witnesses the tip.
     pub fn verify_witness(&self, proof: &WitnessProof) -> Result<(), BlockError> {
-        verify_witness(self.network_id(), self.voters(), self.height(), &self.tip_hash(), proof)
+        verify_witness(self.network_id(), self.voters(), self.height(), &self.get_witness_subject(), proof)
     }
 }
 
@@ -148,17 +173,17 @@ pub fn list_witnesses<'a>(
     })
 }
 
-/// Checks that `proof` witnesses the block `block_hash` at `height`, for which `voters` is responsible.
+/// Checks that `proof` witnesses the block of `subject` at `height`, for which `voters` is responsible.
 pub fn verify_witness(
     network_id: &NetworkId,
     voters: &VoterSet,
     height: Height,
-    block_hash: &Hash,
+    subject: &WitnessSubject,
     proof: &WitnessProof,
 ) -> Result<(), BlockError> {
-    let digest = WitnessProof::compute_digest(network_id, block_hash);
+    let (input, message) = subject.compute_digests(network_id);
     let witness = list_witnesses(network_id, voters, height).nth(proof.rank.into());
-    let is_valid = witness.is_some_and(|witness| witness.vrf_key.verify(&digest, &proof.vrf));
+    let is_valid = witness.is_some_and(|witness| witness.vrf_key.verify(&input, &message, &proof.vrf));
     is_valid.then_some(()).ok_or(BlockError::BadWitness { rank: proof.rank, height })
 }
 

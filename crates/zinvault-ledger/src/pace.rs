@@ -1,6 +1,6 @@
-//! The block rate, which follows the weighted median of the link delays that voters report.
+//! The timeouts of the lottery, which follow the weighted median of the link delays that voters report.
 //!
-//! See `journal/block-pace.md`.
+//! Before version 5 they also set the block rate. See `journal/block-pace.md` and `journal/self-clocked-blocks.md`.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,6 +11,9 @@ use crate::error::{BatchError, ensure};
 use crate::ids::{Height, OperatorId};
 use crate::parameters::{Parameters, multiply_divide};
 use crate::state::State;
+
+/// Each block has the inverse of this as its weight in the mean block interval.
+const INTERVAL_SMOOTHING_BLOCKS: u64 = 16;
 
 /// The lottery's durations for the children of one block.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -24,28 +27,41 @@ pub struct Pace {
     pub block_interval_ms: u64,
     /// The least time between the block and a child.
     pub min_delay_ms: u64,
-    /// The mean time from the end of that delay to the first due ticket.
+    /// The mean time between two due tickets, apart from those that are due without a delay.
     pub lottery_mean_ms: u64,
+    /// With fast blocks, the time from the start of the lottery within which a prompt candidate appears, if any exists.
+    pub prompt_window_ms: u64,
     /// The time after which the next witness rank may sign.
     pub witness_timeout_ms: u64,
 }
 
 impl Pace {
-    /// Scales the three durations of `parameters` together, so that the lottery mean is at least 1.5 times
-    /// `link_delay_ms`, or `delay_bound_ms` if that is less.
+    /// Scales the durations of `parameters` together, so that the lottery mean is at least 1.5 times `link_delay_ms`,
+    /// or `delay_bound_ms` if that is less.
+    ///
+    /// With fast blocks, the minimum delay is not scaled, and the lottery mean is half of the prompt window.
     pub fn new(parameters: &Parameters, link_delay_ms: u64) -> Self {
         let link_delay_ms = link_delay_ms.min(parameters.delay_bound_ms);
         let base_ms = parameters.lottery_mean_ms;
         let scaled_ms = (link_delay_ms * 3 / 2).min(parameters.delay_bound_ms);
         let lottery_mean_ms = if parameters.protocol_version() == 1 { base_ms } else { base_ms.max(scaled_ms) };
         let min_delay_ms = multiply_divide(parameters.min_delay_ms, lottery_mean_ms, base_ms);
+        let witness_timeout_ms = multiply_divide(parameters.witness_timeout_ms, lottery_mean_ms, base_ms);
+        let prompt_window_ms = (parameters.min_delay_ms / 2 + 2 * link_delay_ms).min(witness_timeout_ms / 2);
+        let round_trip_ms = min_delay_ms + lottery_mean_ms;
+        let (min_delay_ms, lottery_mean_ms) = match parameters.rules().has_fast_blocks {
+            true => (parameters.min_delay_ms, (prompt_window_ms / 2).max(1)),
+            false => (min_delay_ms, lottery_mean_ms),
+        };
+        let block_interval_ms = min_delay_ms + lottery_mean_ms;
         Self {
             link_delay_ms,
-            round_trip_ms: min_delay_ms + lottery_mean_ms,
-            block_interval_ms: min_delay_ms + lottery_mean_ms,
+            round_trip_ms,
+            block_interval_ms,
             min_delay_ms,
             lottery_mean_ms,
-            witness_timeout_ms: multiply_divide(parameters.witness_timeout_ms, lottery_mean_ms, base_ms),
+            prompt_window_ms,
+            witness_timeout_ms,
         }
     }
 
@@ -73,7 +89,21 @@ pub(crate) struct LinkDelays {
 impl State {
     /// Returns the pace of the tip's children. It is the slowest one until most voters have reported.
     pub fn pace(&self) -> Pace {
-        Pace::new(self.parameters(), self.globals.link_delays.median_ms.map_or(u64::MAX, u64::from))
+        let pace = Pace::new(self.parameters(), self.globals.link_delays.median_ms.map_or(u64::MAX, u64::from));
+        match self.globals.mean_block_interval_us.div_ceil(1_000) {
+            0 => pace,
+            block_interval_ms => Pace { block_interval_ms, ..pace },
+        }
+    }
+
+    /// Adds the time from the parent to the tip to the mean block interval. A stall counts as two round trips.
+    pub(crate) fn record_block_interval(&mut self, interval_ms: u64) {
+        if self.rules().has_fast_blocks {
+            let (pace, mean_us) = (self.pace(), &mut self.globals.mean_block_interval_us);
+            let sample_us = 1_000 * interval_ms.clamp(pace.min_delay_ms, 2 * pace.round_trip_ms);
+            let old_us = if *mean_us == 0 { sample_us } else { *mean_us };
+            *mean_us = (old_us * (INTERVAL_SMOOTHING_BLOCKS - 1) + sample_us) / INTERVAL_SMOOTHING_BLOCKS;
+        }
     }
 
     /// Computes the ledger time that a timeout of `round_trip_count` round trips must last. It is zero while each block

@@ -109,9 +109,9 @@ define_parameters! {
     confirmation_depth: 6, 6, [2, 1_000];
     /// Unit of timeouts, retry periods and fixed durations; it does not depend on the block rate
     time_unit_ms: 10_000, 1_000, [1, 2 * DAY_MS];
-    /// Least time between a block and its child on fast links; it scales with `lottery_mean_ms`
+    /// Least time between a block and its child
     min_delay_ms: 125, 200, [1, DAY_MS];
-    /// Mean time from the end of the minimum delay to the first due ticket; it rises with the median link delay
+    /// With `min_delay_ms`, the round trip between operators that timeouts allow on fast links; it rises with the median link delay
     lottery_mean_ms: 250, 100, [1, DAY_MS];
     /// Time after which the next witness rank may sign on fast links; it scales with `lottery_mean_ms`
     witness_timeout_ms: 500, 200, [1, DAY_MS];

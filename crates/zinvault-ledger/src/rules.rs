@@ -165,7 +165,11 @@ define_rules! {
 
     // Blocks and votes
     /// Whether blocks follow each other as fast as they travel, so that a round trip between operators spans several.
-    pub has_fast_blocks: bool = false => false;
+    pub has_fast_blocks: bool = false, version5 = true;
+    /// The mean number of tickets that are due without a delay, in hundredths. See [`crate::lottery::TicketDraw`].
+    pub(crate) prompt_ticket_percent: u64 = 0, version5 = 300;
+    /// Whether a challenge depends on the winning ticket instead of the block. See [`crate::header::WitnessSubject`].
+    pub(crate) derives_challenge_from_ticket: bool = false, version5 = true;
     /// Whether a founder has its starting weight whenever it is online, and keeps it in an exit while the quorum needs it.
     pub(crate) keeps_online_founders: bool = false => false => true;
     /// Whether the founding file gives only a fallback ticket to a voter without a recorded copy of it.

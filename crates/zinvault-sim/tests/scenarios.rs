@@ -49,8 +49,8 @@ fn assert_load_swing_replays(uploads_per_minute: Option<u32>) {
     let options =
         ScenarioOptions { nodes: Some(110), blocks: Some(8), uploads_per_minute, ..ScenarioOptions::default() };
     let report = run_seed(Scenario::LoadSwing, 0, &options);
-    // Voters report about 0.87 s on these links, which sets a mean interval of 1.95 s.
-    assert!(report.violations == 0 && (1.55..2.5).contains(&report.block_interval_mean_s), "{report:#?}");
+    // A direct link takes 1 s on average, and the mesh about 0.2 s.
+    assert!(report.violations == 0 && (0.3..0.55).contains(&report.block_interval_mean_s), "{report:#?}");
     assert_eq!(report, run_seed(Scenario::LoadSwing, 0, &options));
 }
 
@@ -75,7 +75,7 @@ fn pace_follows_the_links_and_not_a_minority() {
     let report = run_condition(Condition::LinkChange);
     assert!(report.violations == 0 && report.extra_figures["slow_down_s"] > 0.0, "{report:#?}");
     let report = run_condition(Condition::Slowing);
-    assert!(report.violations == 0 && (4.5..12.0).contains(&report.receipt_max_s), "{report:#?}");
+    assert!(report.violations == 0 && (1.5..6.0).contains(&report.receipt_max_s), "{report:#?}");
 }
 
 #[test]
@@ -92,7 +92,7 @@ fn late_replies_of_45_percent_of_the_weight_hardly_slow_the_blocks() {
         ..Default::default()
     };
     let report = run_seeds(Scenario::Latency, 0..4, &options, |_| ());
-    assert!(report.violations == 0 && report.block_interval_mean_s < 0.52, "{report:#?}");
+    assert!(report.violations == 0 && report.block_interval_mean_s < 0.2, "{report:#?}");
 }
 
 #[test]
@@ -110,7 +110,8 @@ fn nodes_with_half_the_cpu_that_they_need_rarely_fork_and_recover_at_once() {
     let report = run_seed(Scenario::Latency, 0, &options);
     let figures = &report.extra_figures;
     assert!(report.violations == 0 && figures["overload_reorged_height_fraction"] < 0.1, "{report:#?}");
-    assert!(figures["overload_block_interval_s"] > 0.6 && report.block_interval_mean_s < 0.5, "{report:#?}");
+    let interval_s = report.block_interval_mean_s;
+    assert!(figures["overload_block_interval_s"] > 1.5 * interval_s && interval_s < 0.18, "{report:#?}");
 }
 
 #[test]

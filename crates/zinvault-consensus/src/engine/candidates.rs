@@ -106,7 +106,12 @@ impl<B: Backend> Engine<B> {
         self.pending_blocks.iter().filter(move |(_, pending)| pending.is_candidate_on(&parent))
     }
 
-    pub(super) fn insert_candidate(&mut self, key: BlockRef, candidate: PendingBlock) {
+    /// Computes the local time from which `candidate`, whose parent is the tip, counts.
+    pub(super) fn compute_candidate_due_ms(&self, candidate: &PendingBlock) -> u64 {
+        self.tip_node().compute_candidate_due_ms(self.chain.clock, &candidate.block, candidate.ticket_order)
+    }
+
+    pub(super) fn insert_candidate(&mut self, key: BlockRef, mut candidate: PendingBlock) {
         let rivals = self.list_candidates(candidate.parent());
         let producer_id = candidate.block.header().producer_id;
         let previous = rivals.clone().find(|(_, rival)| rival.block.header().producer_id == producer_id);
@@ -119,8 +124,16 @@ impl<B: Backend> Engine<B> {
             if !candidate.block.batch_hashes.is_empty() {
                 parent.first_batch_ms.get_or_insert(self.now_ms);
             }
-            let start_ms = self.now_ms.max(parent.compute_candidate_due_ms(self.chain.clock, &candidate.block));
-            parent.first_candidate_ms = Some(start_ms.min(parent.first_candidate_ms.unwrap_or(u64::MAX)));
+            candidate.ticket_order = parent.compute_ticket_order(&candidate.block);
+            let due_ms = parent.compute_candidate_due_ms(self.chain.clock, &candidate.block, candidate.ticket_order);
+            let keep_earlier = |known_ms: Option<u64>| Some(self.now_ms.max(due_ms).min(known_ms.unwrap_or(u64::MAX)));
+            parent.first_candidate_ms = keep_earlier(parent.first_candidate_ms);
+            // A candidate that is due only after the idle delay competes with no block before then.
+            if !parent.is_ticket_late(candidate.ticket_order)
+                && due_ms <= self.now_ms + parent.state().pace().witness_timeout_ms
+            {
+                parent.first_prompt_candidate_ms = keep_earlier(parent.first_prompt_candidate_ms);
+            }
         }
         self.pending_blocks.insert(key, candidate);
         self.wake_now();

@@ -93,7 +93,13 @@ fn verify_block(config: &EngineConfig, parent: &State, stored: &StoredBlock) -> 
         RealBackend.verify_candidate(parent, &stored.block)?;
         let block = RealBackend.apply_candidate(parent, &stored.block, batches)?;
         RealBackend
-            .verify_witness(network_id, block.state().voters(), height, &block.hash, &stored.witness)
+            .verify_witness(
+                network_id,
+                block.state().voters(),
+                height,
+                &block.state().get_witness_subject(),
+                &stored.witness,
+            )
             .map(|()| block)
     };
     apply_block().map_err(|error| build_chain_error(height, error))
@@ -110,8 +116,15 @@ fn verify_snapshot(config: &EngineConfig, anchor: &SnapshotAnchor, bytes: &[u8])
     verify_signers(config, &anchor.proof)?;
     let state =
         State::from_snapshot(&config.genesis, header, bytes).map_err(|error| build_chain_error(height, error))?;
-    let verify_witness =
-        |()| RealBackend.verify_witness(state.network_id(), state.voters(), height, &state.tip_hash(), &anchor.witness);
+    let verify_witness = |()| {
+        RealBackend.verify_witness(
+            state.network_id(),
+            state.voters(),
+            height,
+            &state.get_witness_subject(),
+            &anchor.witness,
+        )
+    };
     anchor
         .verify_header(state.network_id())
         .and_then(verify_witness)

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use zinvault_ledger::certificate::Certificate;
+use zinvault_ledger::certificate::{Certificate, VoteKind};
 use zinvault_ledger::header::WitnessProof;
 use zinvault_ledger::light::FinalityProof;
 use zinvault_ledger::version::is_live;
@@ -76,7 +76,16 @@ impl<B: Backend> Engine<B> {
                     self.send_to_voters(&voters, indices, &Message::Finality(message));
                 }
                 FinalityAction::FloodVotes(votes) => self.flood_votes(votes),
-                FinalityAction::SendOwnVote { voters, indices, vote } => self.send_own_vote(&voters, indices, vote),
+                FinalityAction::SendOwnVote { voters, indices, vote } => {
+                    if vote.kind == VoteKind::Precommit {
+                        self.vote_step.record_precommit(
+                            self.now_ms,
+                            vote.target.height,
+                            self.finality.get_certified().height,
+                        );
+                    }
+                    self.send_own_vote(&voters, indices, vote);
+                }
                 FinalityAction::SendToAnyPeer(message) => {
                     if let Some(peer) = self.peers.sample_voter() {
                         self.send_message(peer, Message::Finality(message));
@@ -95,6 +104,7 @@ impl<B: Backend> Engine<B> {
                 }
             }
         }
+        self.vote_step.record_certified_height(self.now_ms, self.finality.get_certified().height);
         if self.fork_choice_base != self.finality.get_fork_choice_base() && !self.is_halted {
             self.wake_now();
         }

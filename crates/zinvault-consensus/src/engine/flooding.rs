@@ -52,6 +52,11 @@ impl<B: Backend> Engine<B> {
         }
     }
 
+    /// Returns whether what this node floods needs neither the grid nor gossip.
+    pub(super) fn is_mesh_sufficient(&self) -> bool {
+        self.is_mesh_relay() && self.mesh_links.reaches_all_nodes() && !self.mesh_health.needs_fallback(self.now_ms)
+    }
+
     /// Floods one of the node's own batches, and returns whether it needs neither the grid nor gossip.
     ///
     /// It also starts from each grid neighbor, so that no path needs more than one long link.
@@ -59,7 +64,7 @@ impl<B: Backend> Engine<B> {
         if !self.is_mesh_relay() || !is_flooded(batch) {
             return false;
         }
-        let is_sufficient = self.mesh_links.reaches_all_nodes() && !self.mesh_health.needs_fallback(self.now_ms);
+        let is_sufficient = self.is_mesh_sufficient();
         let mut peers = self.list_mesh_peers();
         let is_target = |peer: &PeerId| is_sufficient && self.mesh_links.has_mesh(peer) && !peers.contains(peer);
         peers.extend(Vec::from_iter(self.list_grid_peers().into_iter().filter(is_target)));
@@ -76,7 +81,7 @@ impl<B: Backend> Engine<B> {
         let (min_interval_ms, max_interval_ms) = EXCHANGE_INTERVALS_MS;
         let interval_ms = (self.get_pace().link_delay_ms / 10).clamp(min_interval_ms, max_interval_ms);
         // A node that lags merges for longer, and so has fewer messages to send.
-        let lag_ms = self.chain.queue_delay.get_exact_average_ms().min(self.get_pace().lottery_mean_ms) / 2;
+        let lag_ms = self.chain.queue_delay.get_exact_average_ms().min(self.get_pace().witness_timeout_ms / 2) / 2;
         self.floods.next_exchange_ms = self.now_ms + interval_ms + lag_ms;
         let inbound = self.floods.take_inbound();
         let mut offenses = self.admit_flooded_batches(&inbound);
@@ -163,12 +168,23 @@ impl<B: Backend> Engine<B> {
     }
 
     /// Forwards the pending block `key` once as a candidate and once with a witness. Returns whether it did the latter.
+    ///
+    /// With fast blocks, a candidate is forwarded only if no better one has been.
     pub(super) fn flood_pending_block(&mut self, key: &BlockRef) -> bool {
         let is_relay = self.is_mesh_relay();
         let Some(pending) = self.pending_blocks.get_mut(key).filter(|it| is_relay && it.is_ready_to_flood()) else {
             return false;
         };
         pending.mark_flooded();
+        if let Some(parent) = self.chain.tree.get_mut(&pending.parent())
+            && pending.witness.is_none()
+            && parent.state().rules().has_fast_blocks
+        {
+            if parent.best_flooded_order.is_some_and(|best_order| best_order < pending.ticket_order) {
+                return false;
+            }
+            parent.best_flooded_order = Some(pending.ticket_order);
+        }
         let (block, witness, source, batches) =
             (pending.block.clone(), pending.witness, pending.source, pending.list_batches());
         let mut peers =

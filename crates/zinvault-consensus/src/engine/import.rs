@@ -58,7 +58,8 @@ impl<B: Backend> Engine<B> {
             return Ok(Verdict::Ignore);
         }
         if !is_witness_known {
-            self.chain.backend.verify_witness(self.chain.network_id(), voters, key.height, &key.hash, witness)?;
+            let subject = block.compute_witness_subject();
+            self.chain.backend.verify_witness(self.chain.network_id(), voters, key.height, &subject, witness)?;
         }
         if key.height > self.mark.witness_height && self.chain.is_own_witness(voters, key.height, witness) {
             tracing::warn!(height = key.height, "a peer has a witness proof of this node that its mark does not cover");
@@ -149,7 +150,9 @@ impl<B: Backend> Engine<B> {
                 self.record_witness_latency(&get_parent_ref(body.header()), witness.rank);
                 let record = JournalRecord::Block(body.to_stored(witness));
                 self.actions.push_back(Action::Persist(StoreWrite::Journal(record)));
+                let parent = self.chain.tree.get(&get_parent_ref(body.header()));
                 let node = TreeNode {
+                    ticket_order: parent.map(|parent| parent.compute_ticket_order(&body.block)).unwrap_or_default(),
                     gossip_arrival_ms: is_gossiped.then_some(arrival_ms),
                     ..TreeNode::from_block(body, witness)
                 };

@@ -58,7 +58,7 @@ use crate::backend::{Backend, RealBackend};
 use crate::chain_block::ChainBlock;
 use crate::delay_probe::DelayProbe;
 use crate::finality::{Delivery, Finality, Precommit, RoundSnapshot};
-use crate::lag::WitnessLatency;
+use crate::lag::{VoteStep, WitnessLatency};
 use crate::mesh::{DeliveryHealth, FloodQueue, MeshLinks};
 use crate::message::{Message, MessageError, Verdict};
 use crate::peers::Peers;
@@ -124,6 +124,7 @@ pub struct Engine<B: Backend = RealBackend> {
     /// Oldest first.
     early_candidates: VecDeque<EarlyCandidate>,
     witness_latency: WitnessLatency,
+    vote_step: VoteStep,
     delay_probe: DelayProbe,
     mesh_links: MeshLinks,
     mesh_health: DeliveryHealth,

@@ -13,6 +13,9 @@ const WITNESS_LATENCY_FACTOR: u64 = 3;
 /// A candidate and its block pass about four queues, and other nodes may lag more than this one.
 const QUEUE_DELAY_FACTOR: u64 = 8;
 
+/// A witness collects candidates for this percentage of a vote step.
+const COLLECTION_PERCENT: u64 = 75;
+
 /// Such a batch does not end the idle delay, because links with jitter produce reports continuously.
 pub(super) fn is_delay_report(batch: &Batch) -> bool {
     matches!(batch, Batch::Operator(record) if matches!(record.body.action, OperatorAction::ReportLinkDelay { .. }))
@@ -21,6 +24,20 @@ pub(super) fn is_delay_report(batch: &Batch) -> bool {
 impl<B: Backend> Engine<B> {
     pub(super) fn get_pace(&self) -> Pace {
         self.tip_node().state().pace()
+    }
+
+    /// Returns whether witnesses choose among the prompt tickets for the tip's child.
+    pub(super) fn has_fast_blocks(&self) -> bool {
+        self.tip_node().state().rules().has_fast_blocks
+    }
+
+    /// Returns how long after the tip's arrival the first witness waits for better candidates.
+    ///
+    /// This sets the block rate. It follows the time in which two thirds of the weight reach this node, which a minority
+    /// can move only within the range of the others' delays.
+    pub(super) fn get_collection_window_ms(&self) -> u64 {
+        let window_ms = self.vote_step.get_typical_ms() * COLLECTION_PERCENT / 100;
+        if self.has_fast_blocks() { window_ms.min(self.get_pace().witness_timeout_ms / 2) } else { 0 }
     }
 
     /// Returns how long this node waits for each witness rank. It is longer than the pace's timeout while this node or
@@ -56,13 +73,12 @@ impl<B: Backend> Engine<B> {
         }
     }
 
-    /// Signs a report if the measured delay differs from the recorded one by over a quarter of the lottery mean.
+    /// Signs a report if the measured delay differs from the recorded one by over a sixth of the pace's round trip.
     fn sign_delay_report(&self) -> Option<Batch> {
         let (state, voter) = (self.tip_node().state(), self.find_own_voter()?);
         let measured_ms = self.delay_probe.compute_median_delay_ms()?.min(state.parameters().delay_bound_ms);
         let reported_ms = state.get_reported_link_delay_ms(&voter.operator_id);
-        if reported_ms.is_some_and(|reported_ms| reported_ms.abs_diff(measured_ms) <= state.pace().lottery_mean_ms / 4)
-        {
+        if reported_ms.is_some_and(|reported_ms| reported_ms.abs_diff(measured_ms) <= state.pace().round_trip_ms / 6) {
             return None;
         }
         let action = OperatorAction::ReportLinkDelay { link_delay_ms: measured_ms.try_into().ok()? };

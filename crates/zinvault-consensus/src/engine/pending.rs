@@ -10,7 +10,7 @@ use zinvault_ledger::header::WitnessProof;
 use zinvault_seal::Hash;
 
 use super::pool::Pool;
-use super::tree::get_parent_ref;
+use super::tree::{TicketOrder, get_parent_ref};
 use crate::action::PeerId;
 use crate::chain_block::ChainBlock;
 
@@ -32,6 +32,8 @@ pub(crate) struct PendingBlock {
     pub is_relayed: bool,
     /// Whether this node has passed the witnessed block on through the grid, or need not.
     pub is_block_relayed: bool,
+    /// Set if the block has arrived as a candidate.
+    pub ticket_order: TicketOrder,
     pub arrival_ms: u64,
     pub last_pull_ms: Option<u64>,
     pub pull_count: u32,
@@ -57,6 +59,7 @@ impl PendingBlock {
             is_gossiped: false,
             is_relayed: false,
             is_block_relayed: false,
+            ticket_order: TicketOrder::default(),
             arrival_ms: now_ms,
             last_pull_ms: None,
             pull_count: 0,

@@ -11,6 +11,7 @@ use zinvault_ledger::voters::Voter;
 
 use super::Engine;
 use super::pending::PendingBlock;
+use super::tree::TicketOrder;
 use crate::backend::Backend;
 use crate::chain_block::ChainBlock;
 use crate::config::LocalTicket;
@@ -24,25 +25,16 @@ pub(super) struct Production {
     parent: BlockRef,
     parent_witness: Option<WitnessProof>,
     producer: Voter,
-    /// From the start of the lottery until the ticket is due.
-    ticket_delay_ms: u64,
+    order: TicketOrder,
     last_issue_ms: Option<u64>,
 }
 
-impl Production {
-    fn get_parent_rank(&self) -> u16 {
-        self.parent_witness.map_or(0, |witness| witness.rank)
-    }
-}
-
 impl<B: Backend> Engine<B> {
-    /// Plays `ticket`, unless it is not for the current tip and challenge or an earlier one is due sooner.
+    /// Plays `ticket`, unless it is not for the current tip and challenge or an earlier one is better.
     pub fn submit_ticket(&mut self, now_ms: u64, ticket: LocalTicket) {
         self.handle_input(now_ms, |engine| {
             let Some(production) = engine.plan_production(ticket) else { return };
-            let get_order = |production: &Production| (production.get_parent_rank(), production.ticket_delay_ms);
-            let is_better =
-                |known: &Production| known.parent != production.parent || get_order(&production) <= get_order(known);
+            let is_better = |known: &Production| known.parent != production.parent || production.order <= known.order;
             if engine.production.as_ref().is_none_or(is_better) {
                 let known = engine.production.take().filter(|known| known.parent == production.parent);
                 engine.production =
@@ -58,13 +50,13 @@ impl<B: Backend> Engine<B> {
             return None;
         }
         let producer = self.find_own_voter()?;
-        let ticket_delay_ms = tip.state().compute_ticket_delay_ms(&producer.operator_id, &ticket.proof)?;
+        let draw = tip.state().evaluate_ticket(&producer.operator_id, &ticket.proof)?;
         Some(Production {
             ticket,
             parent: self.tip,
             parent_witness: tip.witness,
             producer,
-            ticket_delay_ms,
+            order: TicketOrder { parent_rank: tip.witness_rank(), draw },
             last_issue_ms: None,
         })
     }
@@ -84,20 +76,19 @@ impl<B: Backend> Engine<B> {
         let Some(production) = self.production.as_ref().filter(|production| production.parent == self.tip) else {
             return;
         };
-        let (parent_rank, last_issue_ms) = (production.get_parent_rank(), production.last_issue_ms);
-        let due_ms =
-            self.tip_node().compute_child_due_ms(self.chain.clock, parent_rank, production.ticket_delay_ms, true);
+        let (order, last_issue_ms) = (production.order, production.last_issue_ms);
+        let due_ms = self.tip_node().compute_child_due_ms(self.chain.clock, order, true);
         // Otherwise, the later the tip reaches everybody, the more tickets are overdue and become candidates.
         let min_start_ms =
             self.tip_node().extendable_since_ms.unwrap_or(0).saturating_sub(self.get_pace().witness_timeout_ms);
-        let due_ms = due_ms.max(min_start_ms.saturating_add(production.ticket_delay_ms));
+        let due_ms = due_ms.max(min_start_ms.saturating_add(order.draw.delay_ms));
         if !self.can_extend_tip() || !self.poll_deadline(due_ms) {
             return;
         }
         if last_issue_ms.is_some_and(|issue_ms| !self.poll_elapsed(issue_ms, self.get_reissue_interval_ms())) {
             return;
         }
-        if let Some(deferral_end_ms) = self.find_deferral_end_ms()
+        if let Some(deferral_end_ms) = self.find_deferral_end_ms(order)
             && !self.poll_deadline(deferral_end_ms)
         {
             return;
@@ -112,7 +103,7 @@ impl<B: Backend> Engine<B> {
         match self.build_candidate(&production) {
             Ok(body) => {
                 self.production = Some(Production { last_issue_ms: Some(self.now_ms), ..production });
-                self.send_candidate(&body);
+                self.send_candidate(&body, last_issue_ms.is_none());
                 if self.finality.is_abstaining() {
                     self.fresh_hashes.push_front(body.hash);
                     self.fresh_hashes.truncate(MAX_FRESH_HASH_COUNT);
@@ -139,10 +130,12 @@ impl<B: Backend> Engine<B> {
     }
 
     /// A producer yields to a recent, complete candidate of another, so that missing witnesses do not cause a flood.
-    /// It does so for a bounded time per tip, because witnesses may be refusing that candidate.
-    fn find_deferral_end_ms(&self) -> Option<u64> {
+    /// It does so for a bounded time per tip, because witnesses may be refusing that candidate. With fast
+    /// blocks, it yields only to a better ticket, for which the witness waits.
+    fn find_deferral_end_ms(&self, order: TicketOrder) -> Option<u64> {
         let is_due = |pending: &PendingBlock| {
-            self.tip_node().compute_candidate_due_ms(self.chain.clock, &pending.block) <= self.now_ms
+            self.compute_candidate_due_ms(pending) <= self.now_ms
+                && (!self.has_fast_blocks() || pending.ticket_order < order)
         };
         let is_preferred = self.build_version_filter();
         let rivals = self

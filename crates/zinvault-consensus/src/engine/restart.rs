@@ -89,8 +89,8 @@ impl<B: Backend> Chain<B> {
         // The ranks have changed, so the old witness proof is void. Each survivor witnesses the base for itself, and its
         // rank delays its tickets as usual.
         let own_rank = self.find_witness_rank(state.voters(), base.height, usize::MAX).filter(|_| base.height > 0);
-        let witness: Option<WitnessProof> =
-            own_rank.map(|(rank, keyring)| self.prove_witness(keyring, rank, &base.hash));
+        let witness: Option<WitnessProof> = own_rank
+            .map(|(rank, keyring)| WitnessProof::new(self.network_id(), keyring, rank, &state.get_witness_subject()));
         let root = TreeNode::new(ChainPoint { state, ..root.point.clone() }, witness);
         self.tree = BlockTree::new(self.clock.now_ms, root, self.parameters());
         Ok(true)

@@ -187,6 +187,7 @@ impl<B: Backend> Engine<B> {
             production: None,
             early_candidates: VecDeque::new(),
             witness_latency: Default::default(),
+            vote_step: Default::default(),
             delay_probe,
             mesh_links: MeshLinks::new(peers.draw_hash()),
             mesh_health: Default::default(),

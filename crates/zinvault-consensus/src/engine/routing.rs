@@ -140,7 +140,10 @@ impl<B: Backend> Engine<B> {
     }
 
     /// The first witness also gets the batches that gossip may not have brought it yet.
-    pub(super) fn send_candidate(&mut self, body: &ChainBlock) {
+    ///
+    /// With fast blocks, several candidates compete at each height. The first issue of one is then flooded from
+    /// the producer's row and column instead of gossiped, if the mesh works and no witness is overdue.
+    pub(super) fn send_candidate(&mut self, body: &ChainBlock, is_first_issue: bool) {
         let height = body.header().height;
         let build_message = |batches| Message::Candidate { block: body.block.clone(), batches };
         if let Some(routes) = self.find_routes(height)
@@ -153,7 +156,15 @@ impl<B: Backend> Engine<B> {
             let later: Vec<_> = later.iter().copied().filter(|&index| self.is_connected(&routes, index)).collect();
             self.send_to_voters(&routes.voters, later, &build_message(Vec::new()));
         }
-        self.actions.push_back(Action::Publish(build_message(Vec::new())));
+        let is_timely = self
+            .tip_node()
+            .first_candidate_ms
+            .is_none_or(|first_ms| self.now_ms < first_ms + self.get_pace().witness_timeout_ms);
+        if self.has_fast_blocks() && is_first_issue && is_timely && self.is_mesh_sufficient() {
+            self.relay_message(self.list_grid_peers(), build_message(Vec::new()));
+        } else {
+            self.actions.push_back(Action::Publish(build_message(Vec::new())));
+        }
     }
 
     /// Returns the voter at `index` if it is connected, and otherwise those of its neighbors that are.

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use zinvault_ledger::block::Block;
 use zinvault_ledger::certificate::BlockRef;
 use zinvault_ledger::header::{Header, WitnessProof};
+use zinvault_ledger::lottery::TicketDraw;
 use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::state::State;
 use zinvault_seal::Hash;
@@ -15,6 +16,17 @@ use super::clock::Clock;
 use crate::chain_block::ChainBlock;
 use crate::storage::Snapshot;
 use crate::view::ChainPoint;
+
+/// A block with a late ticket is held back for this many witness timeouts after a prompt candidate has arrived.
+const LATE_BLOCK_HOLD_RANK_COUNT: u64 = 4;
+
+/// Orders the tickets for the children of one block. The lower one wins.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct TicketOrder {
+    /// The rank of the parent's witness under whose challenge the ticket is sealed.
+    pub parent_rank: u16,
+    pub draw: TicketDraw,
+}
 
 /// One block of the tree.
 #[derive(Debug)]
@@ -32,6 +44,12 @@ pub(crate) struct TreeNode {
     pub first_batch_ms: Option<u64>,
     /// The local time from which a candidate child was both known and due.
     pub first_candidate_ms: Option<u64>,
+    /// The same for a candidate whose ticket is not late.
+    pub first_prompt_candidate_ms: Option<u64>,
+    /// The best candidate child that this node has forwarded over the mesh.
+    pub best_flooded_order: Option<TicketOrder>,
+    /// The block's own ticket. It is the default in a block that was restored from the store.
+    pub ticket_order: TicketOrder,
     /// The local time at which gossip brought the block, if it did.
     pub gossip_arrival_ms: Option<u64>,
     /// Whether this node may have witnessed a child.
@@ -48,6 +66,9 @@ impl TreeNode {
             uncapped_ms: None,
             first_batch_ms: None,
             first_candidate_ms: None,
+            first_prompt_candidate_ms: None,
+            best_flooded_order: None,
+            ticket_order: TicketOrder::default(),
             gossip_arrival_ms: None,
             has_signed_child: false,
         }
@@ -86,29 +107,50 @@ impl TreeNode {
         self.witness.map_or(self.block().hash, |witness| witness.compute_challenge())
     }
 
-    /// Computes the local time at which a child is due whose ticket has the delay `ticket_delay_ms`.
+    /// Computes the order of the verified child `block`.
+    pub fn compute_ticket_order(&self, block: &Block) -> TicketOrder {
+        let header = block.header();
+        let draw = self.state().evaluate_ticket(&header.producer_id, &block.ticket).unwrap_or_default();
+        TicketOrder { parent_rank: header.parent_witness.map_or(0, |witness| witness.rank), draw }
+    }
+
+    /// Returns whether a child's ticket counts only if no prompt ticket appears.
+    ///
+    /// This bounds the tickets among which a dishonest witness can choose, however long the next rank waits for it.
+    pub fn is_ticket_late(&self, order: TicketOrder) -> bool {
+        self.state().rules().has_fast_blocks && (order.draw.delay_ms > 0 || order.parent_rank > self.witness_rank())
+    }
+
+    /// Computes the local time from which the prompt tickets for a child are due.
+    pub fn compute_prompt_due_ms(&self, clock: Clock, has_batches: bool) -> u64 {
+        let order = TicketOrder { parent_rank: self.witness_rank(), draw: TicketDraw::default() };
+        self.compute_child_due_ms(clock, order, has_batches)
+    }
+
+    /// Computes the local time at which a child is due whose ticket has `order`.
     ///
     /// After a wait at the cap or for a batch, every ticket is overdue by its timestamp. The delays then count from the
     /// end of the wait, so that the best ticket still wins and not all voters produce at once.
-    pub fn compute_child_due_ms(&self, clock: Clock, parent_rank: u16, ticket_delay_ms: u64, has_batches: bool) -> u64 {
-        let state = self.state();
-        let ledger_start_ms = state.compute_lottery_start_ms(parent_rank);
+    pub fn compute_child_due_ms(&self, clock: Clock, order: TicketOrder, has_batches: bool) -> u64 {
+        let (state, ticket_delay_ms) = (self.state(), order.draw.delay_ms);
+        let ledger_start_ms = state.compute_lottery_start_ms(order.parent_rank);
         let to_due_ms = |start_ms: u64| clock.to_monotonic_ms(start_ms.saturating_add(ticket_delay_ms));
         let mut due_ms = to_due_ms(ledger_start_ms);
         if let Some(first_batch_ms) = self.first_batch_ms.filter(|_| has_batches) {
             let min_due_ms = to_due_ms(ledger_start_ms - state.idle_exemption_ms());
             due_ms = first_batch_ms.saturating_add(ticket_delay_ms).clamp(min_due_ms, due_ms);
         }
+        if self.is_ticket_late(order) {
+            let start_ms = self.compute_prompt_due_ms(clock, has_batches).max(self.extendable_since_ms.unwrap_or(0));
+            due_ms = due_ms.max(start_ms.saturating_add(state.pace().prompt_window_ms));
+        }
         due_ms.max(self.uncapped_ms.unwrap_or(0).saturating_add(ticket_delay_ms))
     }
 
     /// Computes the local time from which the verified child `block` counts as a candidate. Sending it early gains nothing.
-    pub fn compute_candidate_due_ms(&self, clock: Clock, block: &Block) -> u64 {
-        let (state, header) = (self.state(), block.header());
-        let parent_rank = header.parent_witness.map_or(0, |witness| witness.rank);
-        let ticket_delay_ms = state.compute_ticket_delay_ms(&header.producer_id, &block.ticket).unwrap_or(0);
-        let due_ms = self.compute_child_due_ms(clock, parent_rank, ticket_delay_ms, !block.batch_hashes.is_empty());
-        due_ms.max(clock.to_monotonic_ms(header.timestamp_ms))
+    pub fn compute_candidate_due_ms(&self, clock: Clock, block: &Block, order: TicketOrder) -> u64 {
+        let due_ms = self.compute_child_due_ms(clock, order, !block.batch_hashes.is_empty());
+        due_ms.max(clock.to_monotonic_ms(block.header().timestamp_ms))
     }
 
     pub fn to_witnessed_body(&self) -> Option<(Arc<ChainBlock>, WitnessProof)> {
@@ -209,22 +251,24 @@ impl BlockTree {
         }
     }
 
-    /// Chooses the highest descendant of `base` that is not held back. The lower witness rank breaks a tie, then the
-    /// lower challenge.
+    /// Chooses the highest descendant of `base` that is not held back. A prompt ticket breaks a tie, then the lower
+    /// witness rank, then the lower challenge.
     pub fn choose_tip(&self, clock: Clock, base: &BlockRef) -> ForkChoice {
         let now_ms = clock.now_ms;
         let mut choice = ForkChoice { tip: *base, next_release_ms: None };
         let Some(mut best) = self.get(base) else { return choice };
-        let get_priority =
-            |node: &TreeNode| (node.block().height, Reverse(node.witness_rank()), Reverse(node.compute_challenge()));
+        let get_priority = |node: &TreeNode| {
+            let parent = node.header().and_then(|header| self.get(&get_parent_ref(header)));
+            let is_late = parent.is_some_and(|parent| parent.is_ticket_late(node.ticket_order));
+            (node.block().height, Reverse((is_late, node.witness_rank(), node.compute_challenge())))
+        };
         // For each eligible block, the time from which the rank timers of its children count.
         let mut start_times_ms = BTreeMap::from([(*base, best.extendable_since_ms.unwrap_or(now_ms))]);
         for (block, node) in self.nodes.range(base..) {
             let Some(header) = node.header() else { continue };
             let parent = get_parent_ref(header);
             let Some(&start_ms) = start_times_ms.get(&parent) else { continue };
-            let release_ms =
-                self.compute_release_ms(clock, start_ms, &self.nodes[&parent], header, node.witness_rank());
+            let release_ms = compute_release_ms(clock, start_ms, &self.nodes[&parent], node);
             if release_ms > now_ms {
                 choice.next_release_ms = Some(release_ms.min(choice.next_release_ms.unwrap_or(u64::MAX)));
                 continue;
@@ -236,14 +280,22 @@ impl BlockTree {
         }
         ForkChoice { tip: best.block(), ..choice }
     }
+}
 
-    /// A block is held back for as long as honest witnesses of its rank would have waited here, and while its
-    /// timestamp is ahead of the local clock. Skipping the parent's best witness counts as further ranks.
-    fn compute_release_ms(&self, clock: Clock, start_ms: u64, parent: &TreeNode, header: &Header, rank: u16) -> u64 {
-        let skipped_rank_count =
-            header.parent_witness.map_or(0, |used| used.rank.saturating_sub(parent.witness_rank()));
-        let wait_ms = (u64::from(rank) + u64::from(skipped_rank_count)) * parent.state().pace().witness_timeout_ms;
-        (start_ms + wait_ms)
-            .max(clock.to_monotonic_ms(header.timestamp_ms).saturating_sub(parent.state().pace().witness_timeout_ms))
-    }
+/// A block is held back for as long as honest witnesses of its rank would have waited here, and while its timestamp is
+/// ahead of the local clock. Skipping the parent's best witness counts as further ranks.
+///
+/// A block with a late ticket also waits until the next ranks could have signed a prompt candidate.
+fn compute_release_ms(clock: Clock, start_ms: u64, parent: &TreeNode, node: &TreeNode) -> u64 {
+    let timeout_ms = parent.state().pace().witness_timeout_ms;
+    let used_witness = node.header().and_then(|header| header.parent_witness);
+    let skipped_rank_count = used_witness.map_or(0, |used| used.rank.saturating_sub(parent.witness_rank()));
+    let rank_release_ms = start_ms + (u64::from(node.witness_rank()) + u64::from(skipped_rank_count)) * timeout_ms;
+    let ticket_release_ms = match parent.first_prompt_candidate_ms {
+        _ if !parent.is_ticket_late(node.ticket_order) => 0,
+        Some(candidate_ms) => candidate_ms.max(start_ms) + LATE_BLOCK_HOLD_RANK_COUNT * timeout_ms,
+        None => start_ms + parent.state().pace().prompt_window_ms,
+    };
+    let timestamp_ms = clock.to_monotonic_ms(node.state().timestamp_ms());
+    rank_release_ms.max(ticket_release_ms).max(timestamp_ms.saturating_sub(timeout_ms))
 }

@@ -8,7 +8,6 @@ use zinvault_ledger::lottery::list_witnesses;
 use zinvault_ledger::state::State;
 use zinvault_ledger::transition::ANSWER_RESERVE_BYTES;
 use zinvault_ledger::voters::VoterSet;
-use zinvault_seal::Hash;
 
 use super::Engine;
 use super::chain::Chain;
@@ -34,11 +33,6 @@ impl<B: Backend> Chain<B> {
         let own_rank = self.find_witness_rank(voters, height, usize::from(witness.rank) + 1);
         own_rank.is_some_and(|(rank, _)| rank == witness.rank)
     }
-
-    pub(super) fn prove_witness(&self, keyring: &Keyring, rank: u16, block_hash: &Hash) -> WitnessProof {
-        let digest = WitnessProof::compute_digest(self.network_id(), block_hash);
-        WitnessProof { rank, vrf: self.backend.prove_vrf(keyring, &digest) }
-    }
 }
 
 impl<B: Backend> Engine<B> {
@@ -52,18 +46,20 @@ impl<B: Backend> Engine<B> {
                 !candidate.is_refused && candidate.timestamp_ms() + max_age_ms >= clock.get_unix_ms()
             })
             .map(|(key, candidate)| {
-                (self.tip_node().compute_candidate_due_ms(clock, &candidate.block), *key, candidate.is_complete())
+                let order = self.has_fast_blocks().then_some(candidate.ticket_order);
+                (order, self.compute_candidate_due_ms(candidate), *key, candidate.is_complete())
             })
             .collect();
         candidates.sort_unstable();
-        for (due_ms, key, is_complete) in candidates {
+        for (_, due_ms, key, is_complete) in candidates {
             if !is_complete {
                 self.pull_block(&key);
             } else if self.poll_deadline(sign_ms.max(due_ms))
                 && let Some(body) = self.apply_pending_block(&key)
                 && !self.refuse_if_censoring(&body)
             {
-                let witness = self.chain.prove_witness(&keyring, rank, &key.hash);
+                let witness =
+                    WitnessProof::new(self.chain.network_id(), &keyring, rank, &body.block.compute_witness_subject());
                 return self.publish_witness(&body, witness);
             }
         }
@@ -78,7 +74,7 @@ impl<B: Backend> Engine<B> {
             return None;
         }
         let timeout_ms = self.get_witness_timeout_ms();
-        let first_ms = tip.first_candidate_ms?.max(tip.extendable_since_ms?);
+        let first_ms = tip.first_candidate_ms?.max(self.find_collection_end_ms()?);
         // The first witness may get the tip a hop later than this node.
         let start_ms = first_ms.max(tip.extendable_since_ms? + self.get_pace().link_delay_ms);
         let next_rank = self.now_ms.saturating_sub(start_ms) / timeout_ms + 1;
@@ -87,6 +83,14 @@ impl<B: Backend> Engine<B> {
         let own_rank = own_rank.map(|(rank, keyring)| (rank, keyring.clone(), compute_sign_ms(rank)));
         self.poll_deadline(start_ms + next_rank * timeout_ms);
         own_rank
+    }
+
+    /// Finds the time until which the first witness waits for a better candidate. A lottery that starts after the tip's
+    /// arrival needs less, because all producers then have the tip.
+    fn find_collection_end_ms(&self) -> Option<u64> {
+        let (tip, window_ms) = (self.tip_node(), self.get_collection_window_ms());
+        let start_ms = if window_ms > 0 { tip.compute_prompt_due_ms(self.chain.clock, true) } else { 0 };
+        Some((tip.extendable_since_ms? + window_ms).max(start_ms + window_ms / 2))
     }
 
     /// Refuses `candidate` if it leaves an obligation open whose deadline is near and whose answer has long been

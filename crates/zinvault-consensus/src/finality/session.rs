@@ -17,6 +17,10 @@ use super::rounds::Rounds;
 const FIRST_WAIT_DIVISOR: u64 = 4;
 /// It doubles with each round without a certificate, up to this many step timeouts.
 const MAX_WAIT_FACTOR: u64 = 4;
+/// With fast blocks, a voter pauses between its precommit and its next prevote, which bounds the CPU time of rounds.
+/// The pause has this length for each voter, and at most the link delay bound divided by [`MAX_PAUSE_DIVISOR`].
+const PAUSE_MS_PER_VOTER: u64 = 2;
+const MAX_PAUSE_DIVISOR: u64 = 10;
 
 /// The state of one of the library's two timers in the current round.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -55,6 +59,8 @@ pub(super) struct Session {
     voter: GrandpaVoter,
     prevote_timer: StepTimer,
     precommit_timer: StepTimer,
+    /// The time before which this node starts no round for a new block.
+    pause_end_ms: u64,
     /// Votes that the library chose and that wait for their block or for the node to catch up.
     unsigned_votes: Vec<VoteRequest>,
 }
@@ -76,6 +82,7 @@ impl Session {
             voter,
             prevote_timer: StepTimer::Unset,
             precommit_timer: StepTimer::Unset,
+            pause_end_ms: 0,
             unsigned_votes: Vec::new(),
         })
     }
@@ -198,7 +205,7 @@ impl Session {
                     context.now_ms + if failed_round_count > 0 { wait_ms.min(context.step_timeout_ms) } else { 0 },
                 );
             } else if host.find_best_descendant(&certified) != certified {
-                self.prevote_timer.schedule(context.now_ms);
+                self.prevote_timer.schedule(context.now_ms.max(self.pause_end_ms));
             }
         }
         if self.precommit_timer != StepTimer::Fired
@@ -215,6 +222,11 @@ impl Session {
             if timer.get_deadline().is_some_and(|due_ms| due_ms <= context.now_ms) {
                 *timer = StepTimer::Fired;
                 self.voter.fire_timer(kind);
+                if kind == VoteKind::Precommit && self.rounds.voters.rules().has_fast_blocks {
+                    let pause_ms = PAUSE_MS_PER_VOTER * self.rounds.voters.voters.len() as u64;
+                    self.pause_end_ms =
+                        context.now_ms + pause_ms.min(context.config.delay_bound_ms / MAX_PAUSE_DIVISOR);
+                }
             }
         }
     }

@@ -158,7 +158,7 @@ impl Synchronizer {
             state.network_id(),
             state.voters(),
             height,
-            &state.tip_hash(),
+            &state.get_witness_subject(),
             &anchor.witness,
         )?;
         if is_dropped_by_restart(context, &anchor.proof)

@@ -150,6 +150,6 @@ pub fn build_seal_record(
 pub fn get_sealing_window_ms(state: &State) -> u64 {
     let pace = state.pace();
     // A shorter minimum delay has passed before the block arrives, and a partial record would only add a batch.
-    let delay_ms = pace.min_delay_ms.max(pace.lottery_mean_ms.saturating_mul(2));
+    let delay_ms = pace.min_delay_ms.max(pace.witness_timeout_ms);
     delay_ms.saturating_sub(pace.link_delay_ms).max(delay_ms.div_ceil(2))
 }

@@ -94,6 +94,8 @@ fn a_reorg_above_the_deals_needs_no_new_record() {
     let batches = [finish_tasks(&mut holder), finish_tasks(&mut holder)].concat();
     assert_eq!(batches.len(), 1);
 
+    // Blocks that one ticket wins have the same challenge.
+    fork.chain.offline_ids.insert(fork.chain.run_lottery().producer_id);
     fork.run_block(Vec::new());
     (0..2).for_each(|_| fork.produce_block(Vec::new()));
     assert_eq!(fork.chain.state.find_challenge_height(&viewed.chain.state.latest_challenge()), None);

@@ -125,7 +125,7 @@ impl State {
         }
         let (tick, clock) = (self.tick(), &mut self.globals.clock);
         (self.globals.ledger_time_ms, clock.recent_producers[0].1) = (end_ms, end_ms);
-        clock.last_step_ms = end_ms - start_ms;
+        let previous_step_ms = std::mem::replace(&mut clock.last_step_ms, end_ms - start_ms);
 
         clock.tick_age_ms += clock.last_step_ms;
         if clock.tick_age_ms >= time_unit_ms {
@@ -135,10 +135,16 @@ impl State {
             starts.push_back((header.height, tick));
         }
 
-        let chunk_count = (parameters.refresh_window_chunks * clock.last_step_ms).div_ceil(time_unit_ms);
+        // A producer that knows the next challenge must not choose the next tickets by its timestamp.
+        let step_ms =
+            if parameters.rules().derives_challenge_from_ticket { previous_step_ms } else { clock.last_step_ms };
+        let chunk_count = (parameters.refresh_window_chunks * step_ms).div_ceil(time_unit_ms);
         let start = clock.refresh_offsets.end;
         clock.refresh_offsets = start..start + chunk_count.clamp(1, parameters.refresh_window_chunks);
         self.clear_min_removal_times();
+        if !was_idle {
+            self.record_block_interval(timestamp_step_ms);
+        }
     }
 
     /// Records a block of `producer_id` at ledger time `time_ms`.

@@ -120,6 +120,12 @@ pub(crate) struct Globals {
     pub(crate) moves: crate::transition::Moves,
     #[borsh(skip)]
     pub(crate) queue_growth: crate::upload_order::QueueGrowth,
+    /// The tip's [`crate::header::WitnessSubject::challenge_seed`].
+    #[borsh(skip)]
+    pub(crate) challenge_seed: Option<Hash>,
+    /// The moving average of the time between blocks while there is work, or zero before the first such block.
+    #[borsh(skip)]
+    pub(crate) mean_block_interval_us: u64,
 }
 
 /// The ledger after the block `tip_hash`.

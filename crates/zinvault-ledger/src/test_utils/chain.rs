@@ -34,6 +34,8 @@ pub struct TestChain {
     pub non_sealer_ids: BTreeSet<OperatorId>,
     /// The operators that perform every duty except attesting.
     pub non_attester_ids: BTreeSet<OperatorId>,
+    /// The least time between fast blocks, as a percentage of the pace's round trip. It starts at 100.
+    pub block_round_trip_percent: u64,
     keyrings: BTreeMap<PublicKey, Keyring>,
 }
 
@@ -55,6 +57,7 @@ impl TestChain {
             offline_ids: BTreeSet::new(),
             non_sealer_ids: BTreeSet::new(),
             non_attester_ids: BTreeSet::new(),
+            block_round_trip_percent: 100,
             keyrings: keyrings.map(|keyring| (keyring.public_key(), keyring)).collect(),
             genesis,
         }
@@ -74,9 +77,8 @@ impl TestChain {
     pub fn witness_tip(&self, rank: u16) -> Option<WitnessProof> {
         let state = &self.state;
         let witness = list_witnesses(state.network_id(), state.voters(), state.height()).nth(rank.into())?;
-        let digest = WitnessProof::compute_digest(state.network_id(), &state.tip_hash());
-        (state.height() > 0)
-            .then(|| WitnessProof { rank, vrf: self.get_keyring(&witness.signing_key).prove_vrf(&digest) })
+        let keyring = self.get_keyring(&witness.signing_key);
+        (state.height() > 0).then(|| WitnessProof::new(state.network_id(), keyring, rank, &state.get_witness_subject()))
     }
 
     /// Computes the challenge that `witness` yields on the tip.
@@ -113,11 +115,12 @@ impl TestChain {
         Some(BlockTemplate { parent_witness, timestamp_ms, producer_id, ticket, activation: None })
     }
 
-    /// Returns the template of the online operator that is due first under the witness of rank 0.
+    /// Returns the template of the online operator that has the best ticket under the witness of rank 0.
     pub fn run_lottery(&self) -> BlockTemplate {
         let witness = self.witness_tip(0);
         let templates = self.list_online_ids().into_iter().filter_map(|id| self.draw_ticket(id, witness));
-        templates.min_by_key(|template| template.timestamp_ms).expect("an online voter has a ticket")
+        let best = templates.min_by_key(|template| self.state.evaluate_ticket(&template.producer_id, &template.ticket));
+        best.expect("an online voter has a ticket")
     }
 
     /// Completes an upload ticket and returns the seal batch that its block must contain.
@@ -174,14 +177,21 @@ impl TestChain {
         built
     }
 
+    /// Returns the winner's template. With fast blocks, it is stamped at least `block_round_trip_percent` after the tip.
+    fn plan_next_block(&self) -> BlockTemplate {
+        let (template, state) = (self.run_lottery(), &self.state);
+        let min_timestamp_ms = state.timestamp_ms() + state.compute_min_wait_ms(self.block_round_trip_percent) / 100;
+        BlockTemplate { timestamp_ms: template.timestamp_ms.max(min_timestamp_ms), ..template }
+    }
+
     /// Extends the chain by the lottery winner's block. A winner with an upload ticket adds its own seal records.
     pub fn produce_block(&mut self, batches: Vec<VerifiedBatch>) -> BuiltBlock {
-        self.produce_block_from(self.run_lottery(), batches)
+        self.produce_block_from(self.plan_next_block(), batches)
     }
 
     /// Like [`TestChain::produce_block`], and every online operator also seals, attests, answers and resumes.
     pub fn run_block(&mut self, mut batches: Vec<VerifiedBatch>) -> BuiltBlock {
-        let template = self.run_lottery();
+        let template = self.plan_next_block();
         for operator_id in self.list_online_ids() {
             batches.extend(self.perform_duties(operator_id, template.ticket.proof.chunk.salt));
         }

@@ -126,6 +126,7 @@ impl<'a> Transition<'a> {
         self.prepare_next_epoch();
         self.expire_challenges();
         self.state.update_pace();
+        self.state.globals.challenge_seed = ticket.compute_challenge_seed(&header);
         self.advance_proposals();
 
         self.state.count_history_events(&mut self.outcomes);

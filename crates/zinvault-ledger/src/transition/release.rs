@@ -48,7 +48,6 @@ impl Transition<'_> {
         // The ids of deals from version 1 cannot be freed, so those wait for a replacement until the ids lapse.
         let timeout_ms =
             if oldest.deal_ids.is_empty() { 2 * self.parameters.deal_lifetime_ms } else { self.parameters.release_ms };
-        let timeout_ms = timeout_ms.max(self.state.compute_min_wait_ms(self.parameters.release_blocks));
         let oldest_bytes = (oldest.prefix.chunk_count - oldest.first_chunk) * CHUNK_BYTES;
         let extension_ms = compute_sealing_ms(oldest_bytes.saturating_sub(MAX_UNEXTENDED_BYTES), EXTENSION_RATE)
             .min(self.state.rules().max_release_extension_units * self.parameters.time_unit_ms);
@@ -60,6 +59,7 @@ impl Transition<'_> {
         {
             volume.progress = Some(now);
         } else if now.height >= mark.height + self.parameters.release_blocks
+            && now.time_ms >= mark.time_ms + self.state.compute_min_wait_ms(self.parameters.release_blocks)
             && self.state.confirmed_time_ms() >= mark.time_ms + timeout_ms + extension_ms
         {
             self.penalize_stall(volume);

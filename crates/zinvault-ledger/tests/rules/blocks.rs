@@ -190,14 +190,19 @@ fn junk_changes_neither_block_shares_nor_the_block_interval() {
     for seed in 0..BLOCK_COUNT {
         let mut chain = base.clone();
         let batch = chain.build_upload(derive_account_id(0), volume_id, &generate_file(seed, 16 << 10));
-        chain.adopt_block(&chain.build_block(template.clone(), vec![batch]).applied);
+        // Each parent gives its child another challenge.
+        let parent = BlockTemplate { timestamp_ms: template.timestamp_ms + seed, ..template.clone() };
+        chain.adopt_block(&chain.build_block(parent, Vec::new()).applied);
+        chain.adopt_block(&chain.build_block(chain.run_lottery(), vec![batch]).applied);
         let winner = chain.run_lottery();
         junk_win_count += u64::from(get_volume(&chain, volume_id).holder_ids().contains(&winner.producer_id));
         total_delay_ms += winner.timestamp_ms - chain.state.timestamp_ms();
     }
     // Each tolerance is four standard deviations.
     assert!(junk_win_count.abs_diff(BLOCK_COUNT * 3 / 7) < 49, "{junk_win_count} wins");
-    assert!((total_delay_ms / BLOCK_COUNT).abs_diff(1_000) < 33, "{total_delay_ms} ms");
+    let pace = base.state.pace();
+    let late_percent = 100 * (total_delay_ms - BLOCK_COUNT * pace.min_delay_ms) / (BLOCK_COUNT * pace.lottery_mean_ms);
+    assert!(late_percent <= 10, "the mean delay is {late_percent}% of the lottery mean, expected 5%");
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! The block rate follows the voters' reports of their link delays.
+//! The timeouts follow the voters' reports of their link delays.
 
 use zinvault_ledger::batch::VerifiedBatch;
 use zinvault_ledger::error::{BatchError, BlockError};
@@ -11,7 +11,7 @@ fn sign_report(chain: &TestChain, index: usize, link_delay_ms: u32) -> VerifiedB
     chain.sign_operator_action(derive_operator_id(index), OperatorAction::ReportLinkDelay { link_delay_ms })
 }
 
-/// Records one report for each of the first operators, and returns the resulting block interval.
+/// Records one report for each of the first operators, and returns the resulting round trip.
 fn report_delays(chain: &mut TestChain, delays_ms: &[u32]) -> u64 {
     let reports = delays_ms.iter().enumerate().map(|(index, &delay_ms)| sign_report(chain, index, delay_ms)).collect();
     chain.run_block(reports);
@@ -27,13 +27,60 @@ fn start_chain() -> TestChain {
 }
 
 #[test]
-fn durations_scale_together_between_the_floor_and_the_delay_bound() {
+fn timeouts_follow_the_link_delay_up_to_its_bound_and_the_minimum_delay_does_not() {
     let mut chain = start_chain();
     assert_eq!(chain.state.pace().round_trip_ms, 3_000);
-    for (delay_ms, expected_interval_ms) in [(0, 375), (200, 450), (1_000, 2_250), (u32::MAX, 3_000), (100, 375)] {
-        assert_eq!(report_delays(&mut chain, &[delay_ms; 10]), expected_interval_ms);
-        assert_eq!(chain.state.pace().witness_timeout_ms, 2 * chain.state.pace().lottery_mean_ms);
+    for (delay_ms, expected_ms) in [(0, 375), (200, 450), (1_000, 2_250), (u32::MAX, 3_000), (100, 375)] {
+        assert_eq!(report_delays(&mut chain, &[delay_ms; 10]), expected_ms);
+        let pace = chain.state.pace();
+        assert_eq!((pace.witness_timeout_ms, pace.min_delay_ms), (expected_ms * 4 / 3, 125));
     }
+}
+
+#[test]
+fn release_and_windows_of_heights_keep_their_length_in_time_at_any_block_rate() {
+    for (percent, expected_block_count) in [(100, 12), (10, 120)] {
+        let mut chain = start_chain();
+        report_delays(&mut chain, &[1_000; 10]);
+        chain.block_round_trip_percent = percent;
+        for _ in 0..100 {
+            chain.mark_busy();
+            chain.run_block(Vec::new());
+        }
+        let block_count = chain.state.pace().count_blocks(12);
+        assert!(block_count.abs_diff(expected_block_count) <= expected_block_count / 4, "{block_count} blocks");
+
+        let volume_id = chain.find_writable_volume().unwrap();
+        let upload = chain.build_upload(derive_account_id(0), volume_id, &[1; 5_000]);
+        chain.offline_ids.insert(chain.state.get_volume(volume_id).unwrap().holder_ids()[0]);
+        chain.run_block(vec![upload]);
+        let start_ms = chain.state.ledger_time_ms();
+        chain.run_until(|state| state.get_volume(volume_id).is_none_or(|volume| volume.is_truncated));
+        let wait_ms = chain.state.ledger_time_ms() - start_ms;
+        assert!((12 * 2_250..20 * 2_250).contains(&wait_ms), "released after {wait_ms} ms");
+    }
+}
+
+#[test]
+fn challenge_depends_on_the_parent_and_the_ticket_but_the_proof_on_the_whole_block() {
+    let chain = start_chain();
+    let template = chain.run_lottery();
+    let extend_chain = |template: BlockTemplate, batches| {
+        let mut child = chain.clone();
+        child.produce_block_from(template, batches);
+        let witness = child.witness_tip(0).unwrap();
+        assert_eq!(child.state.verify_witness(&witness), Ok(()));
+        (child.state, witness)
+    };
+    let (state, witness) = extend_chain(template.clone(), Vec::new());
+    let variant = BlockTemplate { timestamp_ms: template.timestamp_ms + 5_000, ..template.clone() };
+    let (variant_state, variant_witness) = extend_chain(variant, vec![sign_report(&chain, 0, 1)]);
+    assert_eq!(witness.compute_challenge(), variant_witness.compute_challenge());
+    assert!(variant_state.verify_witness(&witness).is_err() && state.verify_witness(&variant_witness).is_err());
+
+    let rival_id = (0..).map(derive_operator_id).find(|id| *id != template.producer_id).unwrap();
+    let (_, rival_witness) = extend_chain(chain.draw_ticket(rival_id, template.parent_witness).unwrap(), Vec::new());
+    assert_ne!(witness.compute_challenge(), rival_witness.compute_challenge());
 }
 
 #[test]
@@ -88,7 +135,7 @@ fn only_a_block_with_batches_skips_the_idle_delay() {
     chain.run_until(|state| state.is_idle());
     let template = chain.run_lottery();
     let due_ms = template.timestamp_ms - chain.state.idle_exemption_ms();
-    assert_eq!(chain.state.idle_exemption_ms(), 29_000);
+    assert_eq!(chain.state.idle_exemption_ms(), 29_875);
     let verify = |timestamp_ms, batches| {
         let built = chain.build_block(BlockTemplate { timestamp_ms, ..template.clone() }, batches);
         verify_candidate(&chain.state, &built.block)

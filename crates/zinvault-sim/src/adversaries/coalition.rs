@@ -76,15 +76,21 @@ impl Coalition {
         (0..).zip(witnesses.map(|voter| world.get_operator_index(&voter.operator_id))).find(|it| self.has_node(it.1))
     }
 
-    /// Returns the template of the members' ticket that is due first, with its due time as the timestamp.
-    pub(super) fn run_lottery(self, world: &World, Parent { state, witness }: &Parent) -> Option<BlockTemplate> {
+    /// Returns the template of the members' best ticket, with its due time as the timestamp.
+    pub(super) fn run_lottery(self, world: &World, parent: &Parent) -> Option<BlockTemplate> {
+        let templates = self.list_templates(world, parent).into_iter();
+        templates.min_by_key(|template| parent.state.evaluate_ticket(&template.producer_id, &template.ticket))
+    }
+
+    /// Lists the templates of all the members' tickets.
+    pub(super) fn list_templates(self, world: &World, Parent { state, witness }: &Parent) -> Vec<BlockTemplate> {
         let member_ids = world.nodes[..self.member_count].iter().filter_map(|node| node.operator_id);
         let tickets = world.content.seal_tickets(state, witness.compute_challenge(), member_ids).into_iter();
         let templates = tickets.filter_map(|(producer_id, ticket)| {
             let timestamp_ms = state.compute_due_ms(&producer_id, &ticket, witness.rank)?;
             Some(BlockTemplate { parent_witness: Some(*witness), timestamp_ms, producer_id, ticket, activation: None })
         });
-        templates.min_by_key(|template| template.timestamp_ms)
+        templates.collect()
     }
 
     /// Builds a block that omits every record but the one that its ticket needs, and witnesses it at the best rank.
@@ -118,8 +124,8 @@ impl Coalition {
         }
         let built = build_block(parent, template, batches, keyring).ok()?;
         let (rank, witness_index) = self.find_best_witness(world, parent)?;
-        let digest = WitnessProof::compute_digest(parent.network_id(), &built.applied.state.tip_hash());
-        let witness = WitnessProof { rank, vrf: world.nodes[witness_index].keyring.prove_vrf(&digest) };
+        let subject = built.block.compute_witness_subject();
+        let witness = WitnessProof::new(parent.network_id(), &world.nodes[witness_index].keyring, rank, &subject);
         let message = Message::Block { block: Arc::new(built.block), witness };
         Some(OwnBlock { message, as_parent: Parent { state: built.applied.state, witness } })
     }

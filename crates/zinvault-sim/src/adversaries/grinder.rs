@@ -3,28 +3,54 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use zinvault_consensus::{Action, Backend, ChainView, Message};
+use zinvault_consensus::{Action, ChainView, Message};
 use zinvault_ledger::block::Block;
 use zinvault_ledger::header::WitnessProof;
+use zinvault_ledger::ids::Height;
+use zinvault_ledger::lottery::{TicketDraw, list_witnesses};
+use zinvault_ledger::state::State;
 use zinvault_ledger::test_utils::GENESIS_TIMESTAMP_MS;
 use zinvault_ledger::transition::BlockTemplate;
 
-use super::coalition::{Coalition, Parent};
+use super::coalition::{Coalition, OwnBlock, Parent};
 use crate::simulation::Actor;
 use crate::world::{NodeIndex, World};
 
-/// The variants tried of one block. They make the coalition's next ticket due this many times sooner.
-const VARIANT_COUNT: u64 = 128;
+/// The variants tried of a block whose child the coalition witnesses too. Each gives that child another challenge.
+const VARIANT_COUNT: u64 = 16;
+/// The coalition's odds at a height whose challenge it has not chosen.
+const UNCHOSEN_ODDS: f64 = 0.2;
 
-/// As first witness it signs its own block if that can still replace the next rank's, and tries variants of that block
-/// until the challenge also gives it the next one. Those blocks censor all records.
+/// As first witness it signs one of its own prompt tickets if it has any. Those blocks censor all records. Otherwise
+/// it collects the honest candidates, and uses a late ticket if none is prompt.
 ///
-/// Otherwise it looks ahead: it signs an honest candidate only if the challenge gives it an early ticket, and else
-/// withholds its output, so that the next rank draws again.
+/// Among its options it takes the one whose challenge is best for its next ticket, or withholds its output so that the
+/// next rank draws again. If it has a prompt ticket for the next height, it shows the block first to its members, then
+/// to the next witness, and only then to the other producers.
 pub struct Grinder {
     coalition: Coalition,
-    /// The block that is due first at each height. The height is the timer token.
-    planned_blocks: BTreeMap<u64, (Parent, BlockTemplate)>,
+    turns: BTreeMap<Height, Turn>,
+    /// By timer token.
+    steps: BTreeMap<u64, (Height, Step)>,
+    step_count: u64,
+}
+
+/// A height that the coalition witnesses first.
+struct Turn {
+    parent: Parent,
+    honest_candidates: Vec<Arc<Block>>,
+    is_decided: bool,
+}
+
+enum Step {
+    SignOwnBlock { is_late: bool },
+    SignHonestCandidate,
+    SendBlock(NodeIndex, Message),
+    PublishBlock(Message),
+}
+
+fn evaluate_template(state: &State, template: &BlockTemplate) -> TicketDraw {
+    state.evaluate_ticket(&template.producer_id, &template.ticket).unwrap_or_default()
 }
 
 impl Grinder {
@@ -33,36 +59,105 @@ impl Grinder {
         for node in &mut world.nodes[..coalition.member_count] {
             node.inbound_filter = |message| !matches!(message, Message::Candidate { .. });
         }
-        Self { coalition, planned_blocks: BTreeMap::new() }
+        Self { coalition, turns: BTreeMap::new(), steps: BTreeMap::new(), step_count: 0 }
     }
 
-    /// Witnesses the honest `block` if that beats both the coalition's own block and a new draw.
-    fn witness_if_favorable(&self, world: &World, block: &Arc<Block>) -> Option<WitnessProof> {
-        let header = block.header();
-        let (parent, own_template) = self.planned_blocks.get(&header.height)?;
-        let pace = parent.state.pace();
-        let is_own_block_in_time =
-            own_template.timestamp_ms < header.timestamp_ms + pace.witness_timeout_ms + pace.min_delay_ms;
-        if is_own_block_in_time || header.parent_hash != parent.state.tip_hash() {
-            return None;
+    fn schedule_step(&mut self, world: &mut World, delay_ms: u64, height: Height, step: Step) {
+        self.step_count += 1;
+        self.steps.insert(self.step_count, (height, step));
+        world.set_timer(delay_ms, self.step_count);
+    }
+
+    fn is_first_witness(&self, world: &World, parent: &State) -> bool {
+        self.coalition.find_best_witness(world, parent).is_some_and(|(rank, _)| rank == 0)
+    }
+
+    fn list_prompt_templates(&self, world: &World, parent: &Parent) -> Vec<BlockTemplate> {
+        let mut templates = self.coalition.list_templates(world, parent);
+        templates.retain(|template| evaluate_template(&parent.state, template).delay_ms == 0);
+        templates
+    }
+
+    /// Estimates how many of the next blocks on `parent` the coalition wins, looking `depth` own turns ahead.
+    fn estimate_wins(&self, world: &World, parent: &Parent, depth: u32) -> f64 {
+        let templates = self.list_prompt_templates(world, parent).into_iter();
+        let estimates = templates.map(|template| {
+            let score = evaluate_template(&parent.state, &template).score as f64 / TicketDraw::MEAN_BEST_SCORE as f64;
+            if depth == 0 || !self.is_first_witness(world, &parent.state) {
+                return (-score / 4.0).exp();
+            }
+            let block = self.coalition.build_own_block(world, &parent.state, template);
+            block.map_or(0.0, |block| 1.0 + self.estimate_wins(world, &block.as_parent, depth - 1))
+        });
+        estimates.fold(0.0, f64::max)
+    }
+
+    fn choose_block(&self, world: &World, blocks: impl Iterator<Item = OwnBlock>) -> Option<(f64, OwnBlock)> {
+        let rated = blocks.map(|block| (self.estimate_wins(world, &block.as_parent, 1), block));
+        rated.max_by(|left, right| left.0.total_cmp(&right.0))
+    }
+
+    fn choose_own_block(&self, world: &World, parent: &Parent, is_late: bool) -> Option<OwnBlock> {
+        let templates = match is_late {
+            true => Vec::from_iter(self.coalition.run_lottery(world, parent)),
+            false => self.list_prompt_templates(world, parent),
+        };
+        let build_variants = |template: BlockTemplate| {
+            let mut variants = (template.timestamp_ms..).map_while(move |timestamp_ms| {
+                self.coalition.build_own_block(world, &parent.state, BlockTemplate { timestamp_ms, ..template.clone() })
+            });
+            let first = variants.next();
+            let has_next_turn = first.as_ref().is_some_and(|it| self.is_first_witness(world, &it.as_parent.state));
+            first.into_iter().chain(variants.take(if has_next_turn { VARIANT_COUNT as usize - 1 } else { 0 }))
+        };
+        Some(self.choose_block(world, templates.into_iter().flat_map(build_variants))?.1)
+    }
+
+    fn choose_honest_candidate(&self, world: &World, turn: &Turn) -> Option<OwnBlock> {
+        let parent = &turn.parent.state;
+        let (rank, witness_index) = self.coalition.find_best_witness(world, parent)?;
+        let blocks = turn.honest_candidates.iter().filter_map(|block| {
+            let state = world.backend.find_built_block(parent, block)?.state().clone();
+            let keyring = &world.nodes[witness_index].keyring;
+            let witness = WitnessProof::new(state.network_id(), keyring, rank, &state.get_witness_subject());
+            let message = Message::Block { block: block.clone(), witness };
+            Some(OwnBlock { message, as_parent: Parent { state, witness } })
+        });
+        self.choose_block(world, blocks).filter(|(win_count, _)| *win_count > UNCHOSEN_ODDS).map(|(_, block)| block)
+    }
+
+    fn release_block(&mut self, world: &mut World, OwnBlock { message, as_parent }: OwnBlock) {
+        let (state, mut public_delay_ms) = (&as_parent.state, 0);
+        (0..self.coalition.member_count).for_each(|member| world.send_message(member, member, message.clone()));
+        let next_witness = list_witnesses(state.network_id(), state.child_voters(), state.height() + 1).next();
+        if let Some(index) = next_witness.map(|voter| world.get_operator_index(&voter.operator_id))
+            && !self.coalition.has_node(index)
+            && !self.list_prompt_templates(world, &as_parent).is_empty()
+        {
+            let link_delay_ms = state.pace().link_delay_ms;
+            self.schedule_step(world, link_delay_ms / 2, state.height(), Step::SendBlock(index, message.clone()));
+            public_delay_ms = 2 * link_delay_ms;
         }
-        // The backend has the result of every block that an engine has built.
-        let state = world.backend.apply_candidate(&parent.state, block, Vec::new()).ok()?.state().clone();
-        let (rank, witness_index) = self.coalition.find_best_witness(world, &parent.state)?;
-        let digest = WitnessProof::compute_digest(state.network_id(), &state.tip_hash());
-        let witness = WitnessProof { rank, vrf: world.nodes[witness_index].keyring.prove_vrf(&digest) };
-        // A ticket within two lottery means wins more often than a new draw of a fifth of the weight does.
-        let max_due_ms = state.compute_lottery_start_ms(rank) + 2 * pace.lottery_mean_ms;
-        (self.coalition.run_lottery(world, &Parent { state, witness })?.timestamp_ms < max_due_ms).then_some(witness)
+        self.schedule_step(world, public_delay_ms, state.height(), Step::PublishBlock(message));
     }
 
-    fn publish_block(&self, world: &mut World, message: Message) {
-        (0..self.coalition.member_count).for_each(|member| world.publish_message(member, message.clone()));
-        world.send_message(0, 0, message);
+    fn collect_candidate(&mut self, world: &mut World, block: &Arc<Block>) {
+        let header = block.header();
+        let Some(turn) = self.turns.get_mut(&header.height).filter(|turn| !turn.is_decided) else { return };
+        let state = &turn.parent.state;
+        if header.parent_hash == state.tip_hash()
+            && state.evaluate_ticket(&header.producer_id, &block.ticket).is_some_and(|draw| draw.delay_ms == 0)
+            && !turn.honest_candidates.contains(block)
+        {
+            turn.honest_candidates.push(block.clone());
+            if let (1, delay_ms) = (turn.honest_candidates.len(), state.pace().link_delay_ms) {
+                self.schedule_step(world, delay_ms, header.height, Step::SignHonestCandidate);
+            }
+        }
     }
 }
 
-/// If the coalition is the first witness on the new tip of member 0, returns its block with the time until it is due.
+/// If the coalition is the first witness on the new tip of a member, returns its best block with the time until it is due.
 pub(super) fn plan_own_block(
     world: &World,
     coalition: Coalition,
@@ -80,33 +175,56 @@ pub(super) fn plan_own_block(
 
 impl Actor for Grinder {
     fn handle_view(&mut self, world: &mut World, index: NodeIndex, previous: Option<&ChainView>, view: &ChainView) {
-        if index == 0
+        let height = view.tip.block.height + 1;
+        if index < self.coalition.member_count
+            && self.turns.get(&height).is_none_or(|turn| turn.parent.state.tip_hash() != view.tip.block.hash)
             && let Some((parent, template, delay_ms)) = plan_own_block(world, self.coalition, previous, view)
         {
-            let height = view.tip.block.height + 1;
-            self.planned_blocks.insert(height, (parent, template));
-            world.set_timer(delay_ms.saturating_sub(VARIANT_COUNT), height);
+            let is_late = evaluate_template(&parent.state, &template).delay_ms > 0;
+            let delay_ms = delay_ms.max(if is_late { parent.state.pace().prompt_window_ms } else { 0 });
+            self.turns.retain(|turn_height, _| *turn_height > view.finalized.block.height);
+            self.turns.insert(height, Turn { parent, honest_candidates: Vec::new(), is_decided: false });
+            self.schedule_step(world, delay_ms, height, Step::SignOwnBlock { is_late });
         }
     }
 
-    fn handle_timer(&mut self, world: &mut World, height: u64) {
-        let Some((parent, template)) = self.planned_blocks.remove(&height) else { return };
-        let variants = (template.timestamp_ms..).take(VARIANT_COUNT as usize).filter_map(|timestamp_ms| {
-            let variant = BlockTemplate { timestamp_ms, ..template.clone() };
-            let block = self.coalition.build_own_block(world, &parent.state, variant)?;
-            Some((self.coalition.run_lottery(world, &block.as_parent)?.timestamp_ms, block.message))
-        });
-        if let Some((_, message)) = variants.min_by_key(|(next_due_ms, _)| *next_due_ms) {
-            self.publish_block(world, message);
+    fn handle_timer(&mut self, world: &mut World, token: u64) {
+        let Some((height, step)) = self.steps.remove(&token) else { return };
+        let members = 0..self.coalition.member_count;
+        let block = match (step, self.turns.get(&height).filter(|turn| !turn.is_decided)) {
+            (Step::SendBlock(index, message), _) => {
+                return members.for_each(|member| world.send_message(member, index, message.clone()));
+            }
+            (Step::PublishBlock(message), _) => {
+                return members.for_each(|member| world.publish_message(member, message.clone()));
+            }
+            (Step::SignOwnBlock { is_late }, Some(turn)) if !is_late || turn.honest_candidates.is_empty() => {
+                self.choose_own_block(world, &turn.parent, is_late)
+            }
+            (Step::SignHonestCandidate, Some(turn)) => self.choose_honest_candidate(world, turn),
+            _ => None,
+        };
+        if let Some(block) = block {
+            self.turns.entry(height).and_modify(|turn| turn.is_decided = true);
+            self.release_block(world, block);
         }
     }
 
-    fn filter_action(&mut self, world: &mut World, _: NodeIndex, action: Action) -> Option<Action> {
-        if let Action::Publish(Message::Candidate { block, .. }) = &action
-            && let Some(witness) = self.witness_if_favorable(world, block)
-        {
-            self.planned_blocks.remove(&block.header().height);
-            self.publish_block(world, Message::Block { block: block.clone(), witness });
+    fn filter_action(&mut self, world: &mut World, index: NodeIndex, action: Action) -> Option<Action> {
+        if let Action::Publish(message) | Action::Send { message, .. } | Action::Relay { message, .. } = &action {
+            match message {
+                Message::Candidate { block, .. } if !self.coalition.has_node(index) => {
+                    self.collect_candidate(world, block)
+                }
+                Message::Block { block, witness }
+                    if self.coalition.has_node(index)
+                        && witness.rank == 0
+                        && self.turns.contains_key(&block.header().height) =>
+                {
+                    return None;
+                }
+                _ => {}
+            }
         }
         Some(action)
     }

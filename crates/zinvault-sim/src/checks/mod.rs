@@ -1,6 +1,7 @@
 //! The checks of the promises. They run throughout every scenario and trust no verdict of the code under test.
 
 mod agreement;
+mod burial;
 mod ledger;
 mod locks;
 mod recovery;
@@ -19,4 +20,5 @@ pub(crate) fn add_checks(simulation: &mut Simulation) {
     simulation.add_actor(locks::LockCheck::default());
     simulation.add_actor(signing::SigningCheck::default());
     simulation.add_actor(usage::UsageMeter::default());
+    simulation.add_actor(burial::BurialMeter::default());
 }

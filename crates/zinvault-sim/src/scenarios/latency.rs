@@ -130,18 +130,18 @@ fn overload_nodes(simulation: &mut Simulation, duration_ms: u64) {
 fn change_links(simulation: &mut Simulation, delays_ms: RangeInclusive<u64>, figure: &'static str) {
     let world = &mut simulation.world;
     let start_ms = world.now_ms();
-    let expected_ms = Pace::new(&world.config.parameters, delays_ms.start().midpoint(*delays_ms.end())).lottery_mean_ms;
+    let expected_ms = Pace::new(&world.config.parameters, delays_ms.start().midpoint(*delays_ms.end())).round_trip_ms;
     world.config.link_delay_ms = delays_ms;
     let config = world.config.clone();
     world.set_link_delays(|first, second| Some(config.compute_link_delay_ms(first, second)));
     let is_settled =
-        |world: &World| (expected_ms * 2 / 3..=expected_ms * 3 / 2).contains(&world.final_state.pace().lottery_mean_ms);
+        |world: &World| (expected_ms * 2 / 3..=expected_ms * 3 / 2).contains(&world.final_state.pace().round_trip_ms);
     simulation.run_until(MAX_SETTLING_MS, is_settled);
     let world = &mut simulation.world;
     world.metrics.set_figure(figure, to_seconds(world.now_ms() - start_ms));
     if !is_settled(world) {
         let description =
-            format!("the pace is {:?}, expected a lottery mean of {expected_ms} ms", world.final_state.pace());
+            format!("the pace is {:?}, expected a round trip of {expected_ms} ms", world.final_state.pace());
         world.report_violation(Property::Progress, description);
     }
 }

@@ -9,9 +9,10 @@ use zinvault_consensus::{Backend, ChainBlock, ChainView, RealBackend};
 use zinvault_ledger::batch::{Batch, VerifiedBatch};
 use zinvault_ledger::block::Block;
 use zinvault_ledger::certificate::Certificate;
+use zinvault_ledger::codec::hash_value;
 use zinvault_ledger::crypto::{Keyring, PublicKey, Signature, SignatureCheck, SigningDigest};
 use zinvault_ledger::error::{BatchError, BlockError, FormatError};
-use zinvault_ledger::header::WitnessProof;
+use zinvault_ledger::header::{WitnessProof, WitnessSubject};
 use zinvault_ledger::ids::{Height, NetworkId, OperatorId};
 use zinvault_ledger::records::{KeyedSignature, OperatorAction};
 use zinvault_ledger::state::State;
@@ -165,6 +166,13 @@ impl SimBackend {
         proofs.find(|proof| proof.compute_challenge() == view.challenge)
     }
 
+    /// Finds the result of a block that some engine has built.
+    pub fn find_built_block(&self, parent: &State, block: &Arc<Block>) -> Option<Arc<ChainBlock>> {
+        let results = self.memos.blocks.0.read();
+        let mut same_time = results.get(&parent.height())?.get(&block.header().timestamp_ms)?.iter();
+        same_time.find(|(known, _)| known == block)?.1.get()?.clone().ok()
+    }
+
     /// Forgets the results for blocks below `height`.
     pub(super) fn prune_below(&self, height: Height) {
         self.memos.certificates.prune_below(height);
@@ -197,12 +205,13 @@ impl Backend for SimBackend {
         network_id: &NetworkId,
         voters: &VoterSet,
         height: Height,
-        block_hash: &Hash,
+        subject: &WitnessSubject,
         witness: &WitnessProof,
     ) -> Result<(), BlockError> {
         self.charge_signatures(4);
-        let verify = || RealBackend.verify_witness(network_id, voters, height, block_hash, witness);
-        self.memos.witnesses.get_or_compute(height, (*block_hash, get_set_key(voters)), witness, verify)
+        let verify = || RealBackend.verify_witness(network_id, voters, height, subject, witness);
+        let key = (hash_value("simulated-subject", &(subject.block_hash, subject.challenge_seed)), get_set_key(voters));
+        self.memos.witnesses.get_or_compute(height, key, witness, verify)
     }
 
     fn restore_batch(&self, batch: &Arc<Batch>) -> VerifiedBatch {

@@ -1,6 +1,6 @@
 //! A survivor of a restart votes, and then loses both its disk and its signing mark.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
@@ -77,12 +77,19 @@ fn survivor_votes_once_in_the_first_round_of_a_restart() {
     network.wait_until_final(ALL_NODES, 2);
     network.stop_nodes(0..3);
     network.wait_for_views(SURVIVORS, |view| matches!(view.pause_reason, Some(PauseReason::NoQuorum { .. })));
-    configure_restart(&mut network, true);
+    let base_height = configure_restart(&mut network, true);
     network.stop_nodes(SURVIVORS);
+    let is_first_block_delayed = Rc::new(Cell::new(false));
+    let shared_flag = is_first_block_delayed.clone();
     let prevote_targets = Rc::new(RefCell::new(BTreeSet::new()));
     let shared_targets = prevote_targets.clone();
     // No peer receives a vote that it could show to its signer.
-    network.filter = Box::new(move |from, _, message| {
+    network.filter = Box::new(move |from, to, message| {
+        let is_first_block =
+            matches!(&message, Message::Block { block, .. } if block.header().height == base_height + 1);
+        if to == 3 && is_first_block && shared_flag.get() {
+            return None;
+        }
         if let (3, Message::Finality(FinalityMessage::Votes(votes))) = (from, &message)
             && (votes.round, votes.kind) == (1, VoteKind::Prevote)
         {
@@ -94,8 +101,12 @@ fn survivor_votes_once_in_the_first_round_of_a_restart() {
     network.run_for(60_000);
     assert_eq!(prevote_targets.borrow().len(), 1);
     erase_disk_and_mark(&mut network, 3);
+    // The first prevote was for the first block. Now the later ones arrive before it, so the tip passes it at once.
+    is_first_block_delayed.set(true);
     network.start_nodes([3]);
-    network.run_for(60_000);
+    network.run_for(5_000);
+    is_first_block_delayed.set(false);
+    network.run_for(55_000);
     assert_eq!(prevote_targets.borrow().len(), 1, "known issue: a survivor without its disk and its mark votes twice");
 }
 
