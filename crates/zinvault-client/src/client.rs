@@ -53,7 +53,8 @@ impl Client {
         let light_client = Arc::new(LightClient::new(network, node_urls, data_directory.clone())?);
         let proofs = Arc::new(ProofCache::new(light_client.clone()));
         let subscriber = Arc::new(Subscriber::new(light_client.clone(), proofs.clone()));
-        let (tracker, mut tasks) = (Arc::new(Tracker::new(light_client.clone(), subscriber.clone())), JoinSet::new());
+        let (sender, mut tasks) = (Arc::new(Sender::new(light_client.clone())), JoinSet::new());
+        let tracker = Arc::new(Tracker::new(light_client.clone(), subscriber.clone(), sender.clone()));
         light_client.spawn_tasks(&mut tasks);
         tasks.spawn(subscriber.clone().run_subscriptions());
         tasks.spawn(tracker.clone().follow_events());
@@ -71,7 +72,7 @@ impl Client {
                 state: state.clone(),
                 proofs,
                 lookup: Lookup::spawn(&light_client, state),
-                sender: Arc::new(Sender::new(light_client.clone())),
+                sender,
                 subscriber,
                 tracker,
                 reads: ReadState::spawn(light_client.clone()),

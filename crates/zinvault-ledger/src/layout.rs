@@ -286,6 +286,7 @@ define_layouts! {
             saved_seals: Vec::new(),
             group_saved_proofs: Vec::new(),
             wide_group_ids: Vec::new(),
+            failure_reports: Vec::new(),
         }
         version4 adds {
             standby_grace_count, has_extra_standby, standby_replicas, salvaged_copies, time_disputes, min_removal_ms,
@@ -294,6 +295,7 @@ define_layouts! {
         version5 adds {
             saved_seals,
             wide_group_ids,
+            failure_reports,
         } within { appends, replicas }
     }
 
@@ -395,6 +397,7 @@ define_unchanged! {
     crate::state::Transfer,
     crate::state::TransferList,
     crate::salvage::SalvagedCopy,
+    crate::transition::FailureReport,
     crate::saved::SavedProof,
     BTreeMap<Height, u64>,
     crate::standby::VolumeStandbys,

@@ -290,7 +290,7 @@ pub enum OperatorAction {
         version: ReplicaVersion,
         report: Box<BadChunkReport>,
     },
-    /// States that a co-holder acknowledges no uploads. Two such reports close the volume.
+    /// States that a co-holder has long acknowledged no uploads. The volume closes, and its deals are released.
     ReportSilentHolder {
         volume_id: VolumeId,
         holder_id: OperatorId,
@@ -320,6 +320,13 @@ pub enum OperatorAction {
     SignThreeShards {
         group_hash: Hash,
         digests: [ShardDigest; MAX_SHARD_COUNT],
+    },
+    /// States that a co-holder or a standby is silent or slow now. It takes effect once all other holders agree.
+    ReportFailedSealer {
+        volume_id: VolumeId,
+        sealer_id: OperatorId,
+        /// That of the reporter's tip.
+        timestamp_ms: u64,
     },
 }
 

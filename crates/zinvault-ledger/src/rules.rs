@@ -70,6 +70,8 @@ define_rules! {
     pub(crate) pinned_record_count: usize = 0 => 0 => 8;
     /// The holders that must report a third one for giving no acknowledgements before their volume closes.
     pub(crate) silence_report_count: usize = 2 => 1;
+    /// Whether a report of a holder also releases the volume's deals, and holders can report any sealer as failed.
+    pub releases_on_reports: bool = false, version5 = true;
 
     // Receipts
     /// The earlier attested records that a copy keeps, so that a receipt names the first one that covers its file.

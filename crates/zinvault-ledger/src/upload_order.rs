@@ -10,6 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
 use crate::ids::{Height, OperatorId, REPLICA_COUNT, VolumeId};
+use crate::operator::Operator;
 use crate::parameters::Parameters;
 use crate::state::State;
 use crate::volume::Volume;
@@ -205,9 +206,8 @@ impl State {
 
     /// Judges `volume` by its unsaved deals and by its holders' records.
     pub fn assess_volume(&self, volume: &Volume) -> VolumeHealth {
-        let holders = volume.holders().iter().filter_map(|holder| self.get_operator(&holder.operator_id));
-        let mut heartbeat_requests = holders.filter_map(|holder| holder.find_open_heartbeat_request());
-        if heartbeat_requests.any(|request| self.has_expired(RESPONSE_TIMEOUT, request.height, request.time_ms)) {
+        let mut holders = volume.holders().iter().filter_map(|holder| self.get_operator(&holder.operator_id));
+        if holders.any(|holder| self.has_overdue_heartbeat(holder)) {
             return VolumeHealth::Silent;
         }
         let is_unsaved =
@@ -220,6 +220,12 @@ impl State {
             None | Some(0) => VolumeHealth::Healthy,
             Some(stall_count) => VolumeHealth::Suspect(stall_count),
         }
+    }
+
+    /// Returns whether a running operator would have answered the open request for its heartbeat.
+    pub(crate) fn has_overdue_heartbeat(&self, operator: &Operator) -> bool {
+        let request = operator.find_open_heartbeat_request();
+        request.is_some_and(|request| self.has_expired(RESPONSE_TIMEOUT, request.height, request.time_ms))
     }
 
     /// Lists the holders whose seal record for `volume` is overdue.

@@ -123,6 +123,9 @@ pub struct Volume {
     /// The volume's parity groups that have three shards. See [`Volume::count_group_shards`].
     #[borsh(skip)]
     pub wide_group_ids: Vec<VolumeId>,
+    /// At most one for each holder and other sealer.
+    #[borsh(skip)]
+    pub failure_reports: Vec<crate::transition::FailureReport>,
 }
 
 impl Volume {
@@ -157,6 +160,7 @@ impl Volume {
             saved_seals: Vec::new(),
             group_saved_proofs: Vec::new(),
             wide_group_ids: Vec::new(),
+            failure_reports: Vec::new(),
         }
     }
 

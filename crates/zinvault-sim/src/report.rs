@@ -50,6 +50,8 @@ pub struct Metrics {
     /// The intervals between final blocks while the ledger was not idle.
     pub block_intervals_ms: Vec<u64>,
     pub receipt_latencies_ms: Vec<u64>,
+    /// Each upload's start time and latency, in one run.
+    pub timed_latencies_ms: Vec<(u64, u64)>,
     /// The latencies of the last uploads before a quiet phase.
     pub last_filer_latencies_ms: Vec<u64>,
     /// The times from a block's timestamp until it is final, on each node.

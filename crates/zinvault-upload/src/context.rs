@@ -2,7 +2,7 @@
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use zinvault_ledger::ids::{Height, Tick};
+use zinvault_ledger::ids::{Height, Tick, VolumeId};
 use zinvault_ledger::pace::Pace;
 use zinvault_ledger::parameters::Parameters;
 use zinvault_wire::UploadOrder;
@@ -56,7 +56,17 @@ impl Context {
     pub fn set_upload_order(&mut self, order: UploadOrder) {
         let max_round_trip_ms = Pace::new(&self.parameters, u64::MAX).round_trip_ms;
         self.window.round_trip_ms = order.round_trip_ms.min(max_round_trip_ms);
+        let is_listed = |volume_id| order.volumes.iter().any(|volume| volume.volume_id == volume_id);
+        self.router.released_volumes.check_order(self.now_ms, order.tip_height, is_listed);
         self.router.set_volumes(order.volumes);
+    }
+
+    /// Takes the news that the block at `height` has released a volume, which then records no further batch.
+    ///
+    /// Afterwards, poll every [`crate::SendPass`], and check [`crate::Upload::has_void_batch`] of every waiting upload.
+    pub fn record_release(&mut self, volume_id: VolumeId, height: Height) {
+        let settled_height = height.saturating_add(self.parameters.confirmation_depth);
+        self.router.released_volumes.record_release(self.now_ms, volume_id, settled_height);
     }
 
     pub(crate) fn time_unit_ms(&self) -> u64 {

@@ -19,6 +19,7 @@ mod context;
 mod health;
 mod liveness;
 mod pass;
+mod released_volumes;
 mod router;
 mod upload;
 mod window;

@@ -29,6 +29,20 @@ const REFERENCE_OPERATOR_COUNT: usize = 2;
 const MIN_STALL_TIMEOUT_MS: u64 = 8_000;
 /// The least range of the random delay that spreads the uploads which wait for one pause.
 const MIN_JITTER_MS: u64 = 200;
+/// The pause before an operator that has not seen a release yet is asked again.
+const RELEASE_RETRY_MS: u64 = 100;
+/// A file that the link sends within this time is sent once more without asking first, which would take as long.
+const MAX_CHEAP_TRANSMISSION_MS: u64 = 200;
+
+/// Why a pass starts.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum PassCause {
+    FirstSend,
+    /// An operator may have accepted the deal before.
+    Resend,
+    /// A block has just released the deal, or the volume that had accepted it.
+    Release,
+}
 
 /// Work for the driver of a [`SendPass`], which calls [`SendPass::handle_result`] when a request ends.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -88,6 +102,8 @@ impl Transfer {
 pub struct SendPass {
     deal: Deal,
     is_bulk: bool,
+    /// Until then an operator that says that the deal is recorded may lack the block that released it.
+    release_lag_end_ms: u64,
     start_mark: DeliveryMark,
     /// Set once bytes have been sent in vain, or may have been.
     must_ask: bool,
@@ -95,6 +111,7 @@ pub struct SendPass {
     transfers: Vec<Transfer>,
     actions: VecDeque<PassAction>,
     probe_ids: Vec<OperatorId>,
+    cold_spare_id: Option<OperatorId>,
     /// Set before the first request, and while all usable targets are busy.
     wait_end_ms: Option<u64>,
     /// The operators that have refused the deal for a cause that lies in the deal.
@@ -109,19 +126,22 @@ pub struct SendPass {
 }
 
 impl SendPass {
-    pub(crate) fn new(context: &mut Context, deal: Deal, flow_id: FlowId, is_resend: bool, was_released: bool) -> Self {
+    pub(crate) fn new(context: &mut Context, deal: Deal, flow_id: FlowId, cause: PassCause, was_stalled: bool) -> Self {
         let is_bulk = context.parameters.is_bulk_file(deal.size);
         let is_migrated = !is_bulk && context.window.is_migrating(deal.account_id, flow_id);
         let lane_kind = LaneKind::select(is_bulk, is_migrated);
+        let release_lag_ms = if cause == PassCause::Release { get_response_timeout_ms(context) } else { 0 };
         Self {
             deal,
             is_bulk,
+            release_lag_end_ms: context.now_ms.saturating_add(release_lag_ms),
             start_mark: context.window.mark_delivery(context.now_ms),
-            must_ask: is_resend || is_bulk,
-            attempts: Attempts { is_migrated, was_released, seed: context.rng.random(), ..Attempts::default() },
+            must_ask: cause == PassCause::Resend || is_bulk,
+            attempts: Attempts { is_migrated, was_stalled, seed: context.rng.random(), ..Attempts::default() },
             transfers: Vec::new(),
             actions: VecDeque::new(),
             probe_ids: Vec::new(),
+            cold_spare_id: None,
             wait_end_ms: Some(context.window.reserve_start_time(context.now_ms, deal.size, lane_kind)),
             refuser_ids: BTreeSet::new(),
             last_failure: None,
@@ -180,6 +200,7 @@ impl SendPass {
     /// Returns the next action. Call it at [`Self::poll_timeout`] too.
     pub fn poll_action(&mut self, context: &mut Context) -> Option<PassAction> {
         if self.actions.is_empty() && !self.is_finished() {
+            self.cancel_void_transfers(context);
             self.check_progress(context);
             self.check_liveness(context);
             self.wait_end_ms.take_if(|end_ms| *end_ms <= context.now_ms);
@@ -193,6 +214,11 @@ impl SendPass {
     /// Takes the operators to send any short request. Call it after [`Self::poll_action`].
     pub fn take_probes(&mut self) -> Vec<OperatorId> {
         std::mem::take(&mut self.probe_ids)
+    }
+
+    /// Takes the operator to open a connection for uploads to, since it gets the deal if the first target fails.
+    pub fn take_cold_spare(&mut self) -> Option<OperatorId> {
+        self.cold_spare_id.take()
     }
 
     /// Notes that `operator_id` has answered such a request, even with a refusal.
@@ -244,7 +270,11 @@ impl SendPass {
             // No honest holder acknowledges a deal without all of its bytes.
             TransferError::Interrupted | TransferError::Local(_) => transfer.sent_bytes >= self.deal.size,
         };
-        self.must_ask |= !matches!(error, TransferError::NotSent);
+        // The failure of one volume says nothing about the next.
+        let is_volume_failure = context.router.is_released(context.now_ms, &target)
+            || matches!(&error, TransferError::Refused(refusal) if refusal.code == ErrorCode::NoWritableVolume);
+        let is_exempt = is_volume_failure && self.is_cheap_to_resend(context);
+        self.must_ask |= !matches!(error, TransferError::NotSent) && !is_exempt;
         match error {
             TransferError::NotSent | TransferError::Interrupted => self.record_failure(context, target),
             TransferError::Local(error) => self.abort_with(error),
@@ -252,8 +282,16 @@ impl SendPass {
         }
     }
 
+    fn is_cheap_to_resend(&self, context: &Context) -> bool {
+        let cheap_size = context.window.get_transfer_rate().saturating_mul(MAX_CHEAP_TRANSMISSION_MS) / 1_000;
+        self.attempts.failed_targets.is_empty() && self.deal.size <= cheap_size.max(MAX_EARLY_HEDGE_SIZE)
+    }
+
     fn handle_refusal(&mut self, context: &mut Context, target: Target, refusal: WireError) {
         match refusal.code {
+            ErrorCode::AlreadyRecorded if context.now_ms < self.release_lag_end_ms => {
+                self.wait_end_ms = Some(context.add_delay(RELEASE_RETRY_MS));
+            }
             ErrorCode::AlreadyRecorded => {
                 (self.accepting_target, self.result, self.is_already_recorded) = (Some(target), Some(Ok(())), true);
             }
@@ -288,6 +326,14 @@ impl SendPass {
         if !self.attempts.failed_targets.contains(&target) {
             context.router.record_failure(context.now_ms, target);
             self.attempts.failed_targets.push(target);
+        }
+    }
+
+    /// No batch of a released volume can be recorded, whatever its entry holder answers.
+    fn cancel_void_transfers(&mut self, context: &mut Context) {
+        let is_void = |transfer: &mut Transfer| context.router.is_released(context.now_ms, &transfer.target);
+        for transfer in Vec::from_iter(self.transfers.extract_if(.., is_void)) {
+            self.cancel_request(context, &transfer, "a block has released its volume");
         }
     }
 
@@ -329,7 +375,7 @@ impl SendPass {
                     transfer.liveness = Liveness::Assumed { due_ms, sent_bytes: transfer.sent_bytes };
                 }
             } else if transfer.is_slow {
-                self.cancel_request(context, &transfer);
+                self.cancel_request(context, &transfer, "the request timed out");
                 continue;
             } else if transfer.is_asking || context.window.permit_hedge(now_ms, transfer.start_ms, delay_ms) {
                 self.mark_slow(context, &mut transfer);
@@ -340,9 +386,9 @@ impl SendPass {
         }
     }
 
-    fn cancel_request(&mut self, context: &mut Context, transfer: &Transfer) {
+    fn cancel_request(&mut self, context: &mut Context, transfer: &Transfer, cause: &str) {
         self.actions.push_back(PassAction::CancelRequest(transfer.target));
-        let description = format!("operator {}: the request timed out", transfer.target.operator_id);
+        let description = format!("operator {}: {cause}", transfer.target.operator_id);
         self.handle_failure(context, transfer, TransferFailure { error: TransferError::Interrupted, description });
     }
 
@@ -355,7 +401,11 @@ impl SendPass {
                 if self.transfers.len() >= MAX_TRANSFER_COUNT {
                     self.transfers.sort_by_key(|transfer| (!transfer.is_asking, transfer.start_ms));
                     let oldest = self.transfers.remove(0);
-                    self.cancel_request(context, &oldest);
+                    self.cancel_request(context, &oldest, "the request timed out");
+                }
+                if self.attempts.failed_targets.is_empty() && !(self.must_ask || may_refuse || self.attempts.is_migrated) {
+                    self.cold_spare_id =
+                        context.router.select_cold_spare(now_ms, &context.parameters, &self.deal, target);
                 }
                 self.start_request(context, target, may_refuse || self.must_ask);
             }

@@ -12,6 +12,7 @@ use zinvault_wire::{Retry, RetryScope, VolumeRateLimiter};
 
 use crate::NodeHealth;
 use crate::health::AcknowledgementTimes;
+use crate::released_volumes::ReleasedVolumes;
 
 /// The bounds on the pause that a refusal can ask for.
 const MIN_PAUSE_MS: u64 = 100;
@@ -30,6 +31,8 @@ const MAX_REFUSAL_COUNT: usize = 3;
 const MAX_FAILURE_COUNT: usize = 3;
 /// After this many waits an upload no longer believes that the whole network is behind, nor in earlier failures.
 const MAX_WAIT_COUNT: u32 = 2;
+/// A connection to a spare target is used again after this time, which is below the client's idle timeout.
+const CONNECTION_REFRESH_MS: u64 = 60_000;
 
 /// An operator that is sent an upload.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -55,8 +58,8 @@ pub struct Attempts {
     pub wait_count: u32,
     /// Whether the upload belongs to a migration, which uses the bulk volumes for files of any size.
     pub is_migrated: bool,
-    /// An upload that has been released prefers the active volumes that have worked for longest.
-    pub was_released: bool,
+    /// An upload whose holders may have stalled it prefers the active volumes that have worked for longest.
+    pub was_stalled: bool,
     /// Selects the operators that are asked to relay the upload.
     pub seed: u64,
 }
@@ -89,6 +92,8 @@ struct TargetRecord {
     asking_end_ms: u64,
     /// Keeps this sender alone below the entry holder's limit.
     rate_limiter: VolumeRateLimiter,
+    /// Until then a connection to the operator is probably open.
+    connection_end_ms: u64,
 }
 
 /// Shared by all uploads of a client, or of an operator that relays.
@@ -102,6 +107,7 @@ pub struct Router {
     asking_ends_ms: BTreeMap<bool, u64>,
     /// Of the small files.
     pub(crate) acknowledgement_times: AcknowledgementTimes,
+    pub(crate) released_volumes: ReleasedVolumes,
 }
 
 impl Router {
@@ -143,7 +149,7 @@ impl Router {
         if let Selection::Send { target, .. } = selection {
             let record = self.records.entry(target).or_default();
             record.health.record_attempt(now_ms);
-            record.has_new_attempt = true;
+            (record.has_new_attempt, record.connection_end_ms) = (true, now_ms.saturating_add(CONNECTION_REFRESH_MS));
             if record.refusal_scope.is_some() {
                 record.pause_end_ms = now_ms.saturating_add(PROBE_INTERVAL_MS);
             } else if target.volume_id.is_some() && !parameters.is_bulk_file(deal.size) && !attempts.is_migrated {
@@ -153,17 +159,43 @@ impl Router {
         selection
     }
 
+    /// Selects the target that `deal` would go to if `target` failed, unless a connection to it is probably open.
+    pub(crate) fn select_cold_spare(
+        &mut self,
+        now_ms: u64,
+        parameters: &Parameters,
+        deal: &Deal,
+        target: Target,
+    ) -> Option<OperatorId> {
+        let attempts = Attempts { failed_targets: vec![target], ..Attempts::default() };
+        let Selection::Send { target: spare, .. } = self.find_target(now_ms, parameters, deal, &attempts) else {
+            return None;
+        };
+        let record = self.records.entry(spare.volume_id.map(|_| spare)?).or_default();
+        (record.connection_end_ms <= now_ms).then(|| {
+            record.connection_end_ms = now_ms.saturating_add(CONNECTION_REFRESH_MS);
+            spare.operator_id
+        })
+    }
+
+    /// Returns whether a block has recently released the volume of `target`.
+    pub(crate) fn is_released(&self, now_ms: u64, target: &Target) -> bool {
+        target.volume_id.is_some_and(|volume_id| self.released_volumes.has_volume(now_ms, volume_id))
+    }
+
     /// Finds where to send `deal` next.
     ///
     /// A full volume's uploads go to the other active ones, so that few volumes grow. Those of a volume that fails go to
     /// a spare one, which shows the ledger that it is bypassed.
     pub fn find_target(&self, now_ms: u64, parameters: &Parameters, deal: &Deal, attempts: &Attempts) -> Selection {
-        let Attempts { failed_targets, busy_targets, wait_count, is_migrated, was_released, seed } = attempts;
+        let Attempts { failed_targets, busy_targets, wait_count, is_migrated, was_stalled, seed } = attempts;
         let relay_hash = compute_hash((seed, failed_targets.len(), busy_targets.len(), wait_count));
         let relay_index = (relay_hash as usize).checked_rem(self.operator_ids.len()).unwrap_or(0);
         let is_bulk = *is_migrated || parameters.is_bulk_file(deal.size);
-        let mut volumes = self.rank_volumes(deal, is_bulk, *was_released);
+        let mut volumes = self.rank_volumes(deal, is_bulk, *was_stalled);
         let has_lost_upload = |target: &Target| now_ms < self.get_record(target).loss_end_ms;
+        let is_first_released = volumes.first().is_some_and(|&first| self.is_released(now_ms, &first.into()));
+        volumes.retain(|&volume| !self.is_released(now_ms, &volume.into()));
         // If most volumes have lost uploads, the network was the cause, and the few others cannot carry the load alone.
         let loss_count = volumes.iter().filter(|&&volume| has_lost_upload(&volume.into())).count();
         let avoids_losses = loss_count <= volumes.len().div_ceil(2);
@@ -172,7 +204,9 @@ impl Router {
                 || self.get_record(target).health.is_backing_off(now_ms)
                 || avoids_losses && has_lost_upload(target)
         };
-        if volumes.first().is_some_and(|&first| is_failing(&first.into())) || busy_targets.len() >= MAX_REFUSAL_COUNT {
+        let is_first_failing =
+            if is_first_released { !was_stalled } else { volumes.first().is_some_and(|&it| is_failing(&it.into())) };
+        if is_first_failing || busy_targets.len() >= MAX_REFUSAL_COUNT {
             volumes.sort_by_key(|volume| volume.role != VolumeRole::Spare);
         }
         let count_relays = |targets: &[Target]| targets.iter().filter(|target| target.volume_id.is_none()).count();
@@ -206,7 +240,9 @@ impl Router {
         let other_class = self.volumes.iter().rev().filter(|it| it.is_bulk != is_bulk && wait_end_ms.is_none());
         let mut fallbacks =
             list_volumes().chain(other_class.map(Target::from)).chain(list_relays(wait_end_ms.is_none()));
-        let is_untried = |target: &Target| !failed_targets.contains(target) && !busy_targets.contains(target);
+        let is_untried = |target: &Target| {
+            !failed_targets.contains(target) && !busy_targets.contains(target) && !self.is_released(now_ms, target)
+        };
         let fallback = fallbacks.find(|target| is_untried(target) && self.get_ready_ms(target, deal) <= now_ms);
         match (fallback.filter(|_| wait_end_ms.is_none() || *wait_count >= MAX_WAIT_COUNT), wait_end_ms) {
             (Some(target), _) => self.describe_target(now_ms, target),
@@ -289,7 +325,7 @@ impl Router {
     /// Orders the volumes of one class: the active ones, the spare ones in groups that double in size, and the rest.
     ///
     /// Within a group the order is that of a rendezvous hash, so an account keeps its volume while others come and go.
-    fn rank_volumes(&self, deal: &Deal, is_bulk: bool, was_released: bool) -> Vec<&UploadVolume> {
+    fn rank_volumes(&self, deal: &Deal, is_bulk: bool, was_stalled: bool) -> Vec<&UploadVolume> {
         let key = if is_bulk { &deal.file_id.0 } else { &deal.account_id.0 };
         let (mut ranked, mut spare_index) = (Vec::new(), 0usize);
         for volume in self.volumes.iter().filter(|volume| volume.is_bulk == is_bulk) {
@@ -299,7 +335,7 @@ impl Router {
                 VolumeRole::Skipped => Some(u32::MAX),
             };
             spare_index = spare_index.saturating_add(usize::from(volume.role == VolumeRole::Spare));
-            let hash = (group.is_some() || !was_released).then(|| compute_hash((key, volume.volume_id)));
+            let hash = (group.is_some() || !was_stalled).then(|| compute_hash((key, volume.volume_id)));
             ranked.push(((group, hash), volume));
         }
         ranked.sort_by_key(|(rank, _)| *rank);

@@ -9,6 +9,7 @@ use zinvault_ledger::ids::{DealId, Height, Tick};
 use zinvault_ledger::parameters::Parameters;
 use zinvault_wire::WireError;
 
+use crate::pass::PassCause;
 use crate::{Attempts, ChainPosition, Context, FlowId, MAX_LAG_BLOCKS, Selection, SendPass, Slot, Target};
 
 /// An acknowledged deal may miss the next blocks. If it is not recorded within this, it is sent again.
@@ -78,7 +79,7 @@ pub enum Step {
     /// Watch blocks for `deal_id`, wait for the slot of [`Upload::enqueue_pass`], and call [`Upload::start_pass`].
     Send { deal_id: DealId },
     /// Watch blocks for the deal, which is the one at `deal_index` if that is set. Call [`Upload::handle_recording`]
-    /// when a block records it, [`Upload::handle_release`] when the block after its release arrives, and [`Upload::handle_timeout`] at [`Upload::poll_timeout`]. When a final block saves
+    /// when a block records it, [`Upload::handle_release`] when one releases it, and [`Upload::handle_timeout`] at [`Upload::poll_timeout`]. When a final block saves
     /// it, ask its holders and call [`Upload::handle_saved_deals`].
     Wait { deal_index: Option<usize> },
     /// Wait at most `timeout_ms` until the deal's block is confirmed, and verify the receipt, which ends the upload.
@@ -120,8 +121,14 @@ pub struct Upload {
     has_found_deal: bool,
     /// The target that last reported three acknowledgements.
     accepting_target: Option<Target>,
+    /// When that target did so.
+    acceptance_ms: u64,
     is_recorded: bool,
-    was_released: bool,
+    /// Whether the deal was released, and no operator has accepted it since.
+    is_released: bool,
+    release_count: u32,
+    /// Whether the deal was released late or repeatedly, which a failed holder does not explain.
+    was_stalled: bool,
     /// The permanent error to report once no sent deal can be recorded. Until then, passes keep `live_expiry_tick`.
     failure: Option<UploadError>,
     wait_end_ms: u64,
@@ -146,8 +153,11 @@ impl Upload {
             holders_deadline_tick: None,
             has_found_deal: false,
             accepting_target: None,
+            acceptance_ms: 0,
             is_recorded: false,
-            was_released: false,
+            is_released: false,
+            release_count: 0,
+            was_stalled: false,
             failure: None,
             wait_end_ms: 0,
             wait_end_height: 0,
@@ -207,8 +217,17 @@ impl Upload {
     /// every chain, the ledger records the same deal again only after a release.
     pub fn handle_release(&mut self, context: &mut Context) -> Step {
         self.blame_entry_holder(context);
-        (self.send_count, self.is_recorded, self.was_released) = (0, false, true);
+        let is_late = context.now_ms.saturating_sub(self.acceptance_ms) > context.parameters.release_ms / 2;
+        self.release_count = self.release_count.saturating_add(1);
+        self.was_stalled |= is_late || self.release_count > 1;
+        (self.send_count, self.is_recorded, self.is_released) = (0, false, true);
         Step::Send { deal_id: self.deal.compute_id() }
+    }
+
+    /// Returns whether the volume that accepted the deal was released before a block recorded it. That counts as a
+    /// release of the deal.
+    pub fn has_void_batch(&self, context: &Context) -> bool {
+        !self.is_recorded && self.accepting_target.is_some_and(|it| context.router.is_released(context.now_ms, &it))
     }
 
     /// Takes what the holders answer after a final block has saved the deal. `deals` is empty if they did not.
@@ -246,18 +265,22 @@ impl Upload {
         let max_lag_ticks = MAX_LAG_BLOCKS.saturating_mul(parameters.max_ticks_per_block());
         let margin_ticks = max_lag_ticks.saturating_sub(lifetime).max(MAX_LAG_BLOCKS);
         let expiry_tick = lookup_tick.saturating_add(lifetime).saturating_sub(margin_ticks);
-        let is_resend = self.live_expiry_tick.is_some();
+        let cause = match (self.is_released, self.live_expiry_tick) {
+            (true, _) => PassCause::Release,
+            (false, Some(_)) => PassCause::Resend,
+            (false, None) => PassCause::FirstSend,
+        };
         if let Some(expiry_tick) = self.live_expiry_tick.filter(|_| self.failure.is_some()) {
             return SendPass::new(
                 context,
                 Deal { expiry_tick, ..self.deal },
                 self.flow_id,
-                is_resend,
-                self.was_released,
+                cause,
+                self.was_stalled,
             );
         }
         let mut pass =
-            SendPass::new(context, Deal { expiry_tick, ..self.deal }, self.flow_id, is_resend, self.was_released);
+            SendPass::new(context, Deal { expiry_tick, ..self.deal }, self.flow_id, cause, self.was_stalled);
         if context.chain.finalized_tick.saturating_add(lifetime / 2) > expiry_tick {
             pass.abort_with(UploadError::Unavailable(format!("the upload has been queued since tick {lookup_tick}")));
         }
@@ -267,7 +290,7 @@ impl Upload {
     /// Takes the finished `pass`. Returns the next step, and whether three holders have acknowledged the deal.
     pub fn finish_pass(&mut self, context: &mut Context, pass: SendPass) -> (Step, bool) {
         let expiry_tick = pass.deal().expiry_tick;
-        self.accepting_target = pass.accepting_target;
+        (self.accepting_target, self.acceptance_ms, self.is_released) = (pass.accepting_target, context.now_ms, false);
         let (result, may_be_accepted) = pass.into_result();
         self.live_expiry_tick = self.live_expiry_tick.max(may_be_accepted.then_some(expiry_tick));
         let is_acknowledged = result.is_ok();

@@ -382,3 +382,59 @@ fn migration_uses_the_bulk_volumes_and_its_overload_delays_no_filing_of_its_acco
     fixture.upload = migration;
     assert!(fixture.run_pass([]).1[0] < 4);
 }
+
+/// Starts a pass, and returns it with the target of its first request, which must carry the bytes.
+fn start_transfer(fixture: &mut Fixture, mut pass: SendPass) -> (SendPass, Target) {
+    let [PassAction::StartTransfer(target)] = fixture.take_actions(&mut pass)[..] else { panic!("no transfer starts") };
+    (pass, target)
+}
+
+#[test]
+fn transfer_to_a_released_volume_moves_at_once_to_the_spare_whose_connection_was_opened() {
+    let mut fixture = Fixture::with_order(100_000);
+    let pass = fixture.start_pass();
+    let (mut pass, target) = start_transfer(&mut fixture, pass);
+    let spare_id = pass.take_cold_spare().unwrap();
+    let other_pass = fixture.start_pass();
+    assert_eq!(start_transfer(&mut fixture, other_pass).0.take_cold_spare(), None);
+    fixture.context.record_release(target.volume_id.unwrap(), 1);
+    let spare = Target { operator_id: spare_id, volume_id: Some(spare_id.0[0].into()) };
+    assert_eq!(fixture.take_actions(&mut pass), [PassAction::CancelRequest(target), PassAction::StartTransfer(spare)]);
+}
+
+#[test]
+fn void_batch_is_sent_again_without_asking_until_an_operator_has_seen_the_release() {
+    let mut fixture = Fixture::with_order(1);
+    let (_, indices) = fixture.run_pass([]);
+    assert!(!fixture.upload.has_void_batch(&fixture.context));
+    fixture.context.record_release(indices[0].into(), 1);
+    assert!(fixture.upload.has_void_batch(&fixture.context));
+    assert!(matches!(fixture.upload.handle_release(&mut fixture.context), Step::Send { .. }));
+    let pass = fixture.upload.start_pass(&mut fixture.context);
+    let (mut pass, target) = start_transfer(&mut fixture, pass);
+    assert_ne!(target.volume_id, Some(indices[0].into()));
+    let error = repeat_refusal(ErrorCode::AlreadyRecorded).next().unwrap();
+    let failure = TransferFailure { error, description: String::new() };
+    let mut request_count = 0;
+    while !pass.is_finished() {
+        pass.handle_result(&mut fixture.context, &target, Err(failure.clone()));
+        fixture.context.now_ms += 100;
+        request_count += fixture.take_actions(&mut pass).len();
+    }
+    assert_eq!((request_count, fixture.upload.finish_pass(&mut fixture.context, pass).0), (20, WAIT));
+}
+
+#[test]
+fn node_that_invents_releases_directs_uploads_only_until_an_order_contradicts_it() {
+    let mut fixture = Fixture::with_order(1);
+    let index = fixture.run_next_upload(1);
+    fixture.context.record_release(index.into(), 1);
+    assert_ne!(fixture.run_next_upload(1), index);
+    let (volume_id, entry_holder_id) = (index.into(), OperatorId([index; 32]));
+    let listed = UploadVolume { volume_id, entry_holder_id, is_bulk: false, role: VolumeRole::Active };
+    let other =
+        UploadVolume { volume_id: 99, entry_holder_id: OperatorId([99; 32]), role: VolumeRole::Spare, ..listed };
+    fixture.context.set_upload_order(UploadOrder { tip_height: 7, volumes: vec![listed, other], ..Default::default() });
+    fixture.context.record_release(volume_id, 8);
+    assert_eq!(fixture.run_next_upload(1), index);
+}

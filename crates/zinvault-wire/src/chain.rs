@@ -75,9 +75,14 @@ impl SealEvent {
         Self { volume_id, operator_id: OperatorId::ZERO, sealed_chunk_count: chunk_count }
     }
 
+    /// Returns whether the event is a release, after which the volume records no further deal.
+    pub fn is_release(&self) -> bool {
+        self.operator_id == OperatorId::ZERO
+    }
+
     /// Returns whether the event releases the deal that ends at `end_chunk`.
     pub fn releases_deal(&self, end_chunk: u64) -> bool {
-        self.operator_id == OperatorId::ZERO && self.sealed_chunk_count < end_chunk
+        self.is_release() && self.sealed_chunk_count < end_chunk
     }
 }
 

@@ -62,6 +62,11 @@ fn sign_actions(chain: &TestChain) -> Vec<VerifiedBatch> {
     let operator_actions = [
         OperatorAction::ReportFraud { version, report: Box::new(report) },
         OperatorAction::ReportSilentHolder { volume_id: 0, holder_id },
+        OperatorAction::ReportFailedSealer {
+            volume_id: 0,
+            sealer_id: holder_id,
+            timestamp_ms: chain.state.timestamp_ms(),
+        },
         OperatorAction::ReportLoss { volume_id: 0, replica_root: get_root(operator_id) },
         OperatorAction::Resume,
         OperatorAction::SetDiskFull(true),

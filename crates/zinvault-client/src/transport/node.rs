@@ -149,6 +149,11 @@ impl Node {
         Ok(())
     }
 
+    /// Leaves an idle connection that an upload can use without a handshake, if the node answers.
+    pub async fn open_upload_connection(&self) {
+        let _ = self.send_pooled_request(&self.pools.uploads, &wire::UploadOrderRequest, Duration::ZERO).await;
+    }
+
     /// Asks how many bytes the node has of an interrupted upload, on a connection that the upload can then use.
     pub async fn fetch_upload_offset(&self, request: &wire::UploadOffsetRequest) -> Result<u64, CallError> {
         self.send_pooled_request(&self.pools.uploads, request, READ_TIMEOUT).await

@@ -325,7 +325,16 @@ impl Driver<'_> {
 
     async fn wait_for_blocks(&mut self, deal_index: Option<usize>) -> Step {
         drop(deal_index.map(|deal_index| self.track_deal(deal_index)));
-        match self.registration.wait_for_wakeup(clock::measure_until(self.upload.poll_timeout())).await {
+        let mut release_signal = self.client.sender.release_signal.subscribe();
+        let mut has_void_batch = self.upload.has_void_batch(&self.client.sender.lock_context());
+        self.registration.update_deal(|deal| has_void_batch &= deal.position.is_none());
+        let wakeup = tokio::select! {
+            biased;
+            () = std::future::ready(()), if has_void_batch => Some(Wakeup::Released),
+            wakeup = self.registration.wait_for_wakeup(clock::measure_until(self.upload.poll_timeout())) => wakeup,
+            _ = release_signal.changed() => None,
+        };
+        match wakeup {
             Some(Wakeup::Saved(outcome)) => {
                 Box::pin(self.wait_for_push(&outcome)).await;
                 return Box::pin(self.fetch_deal_proof(&outcome)).await;

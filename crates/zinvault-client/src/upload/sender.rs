@@ -9,9 +9,9 @@ use futures::FutureExt;
 use futures::future::{AbortHandle, abortable};
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 use tokio::time::Instant;
-use zinvault_ledger::ids::OperatorId;
+use zinvault_ledger::ids::{Height, OperatorId, VolumeId};
 use zinvault_upload::{
     Context, MAX_ORDER_AGE_MS, ORDER_REFRESH_AGE_MS, PassAction, SendPass, Slot, Target, Upload, UploadError,
 };
@@ -42,6 +42,8 @@ pub(crate) struct Sender {
     order_fetch_time: Mutex<Option<Instant>>,
     order_fetch_lock: tokio::sync::Mutex<()>,
     connection_budget: ConnectionBudget,
+    /// Changes after `context` has learned of a release.
+    pub(super) release_signal: watch::Sender<()>,
 }
 
 /// A slot of the window, which is released on drop.
@@ -63,7 +65,7 @@ impl Sender {
     /// Creates a sender with no running transfers.
     pub fn new(light_client: Arc<LightClient>) -> Self {
         let context = Mutex::new(Context::new(light_client.network.parameters().clone(), rand::random()));
-        let (balance_estimates, slot_wakers, order_fetch_time, order_fetch_lock, connection_budget) =
+        let (balance_estimates, slot_wakers, order_fetch_time, order_fetch_lock, connection_budget, release_signal) =
             Default::default();
         Self {
             light_client,
@@ -73,6 +75,16 @@ impl Sender {
             order_fetch_time,
             order_fetch_lock,
             connection_budget,
+            release_signal,
+        }
+    }
+
+    /// Moves the uploads away from the volumes that the blocks at these heights have released.
+    pub(super) fn record_releases(&self, releases: &[(VolumeId, Height)]) {
+        if !releases.is_empty() {
+            let mut context = self.lock_context();
+            releases.iter().for_each(|&(volume_id, height)| context.record_release(volume_id, height));
+            self.release_signal.send_replace(());
         }
     }
 
@@ -125,7 +137,7 @@ impl Sender {
         }
         let order = tokio::time::timeout(ORDER_TIMEOUT, Box::pin(self.fetch_order())).await;
         let operator_ids = self.light_client.directory.get_operator_urls().into_keys().collect();
-        let mut context = self.context.lock();
+        let mut context = self.lock_context();
         context.router.set_operator_ids(operator_ids);
         order.into_iter().flatten().for_each(|order| context.set_upload_order(order));
         *self.order_fetch_time.lock() = Some(Instant::now());
@@ -212,6 +224,7 @@ impl Sender {
         let deal = pass.deal().sign(&self.light_client.network.id(), &request.account.keyring);
         let mut transfers = BTreeMap::<Target, (Arc<Transfer>, AbortHandle)>::new();
         let (mut requests, mut probes) = (FuturesUnordered::new(), FuturesUnordered::new());
+        let mut release_signal = self.release_signal.subscribe();
         while !pass.is_finished() {
             if requests.is_empty() && self.is_order_older(MAX_ORDER_AGE_MS) {
                 self.refresh_order().await;
@@ -244,6 +257,9 @@ impl Sender {
             if pass.is_finished() {
                 return;
             }
+            if let Some(node) = self.light_client.directory.find_operators(&pass.take_cold_spare()).pop() {
+                tokio::spawn(async move { node.open_upload_connection().await });
+            }
             let observer = request.observer.as_ref().filter(|_| bytes.is_none());
             let timeout =
                 clock::measure_until(pass.poll_timeout()).min(observer.map_or(Duration::MAX, |_| REPORT_INTERVAL));
@@ -255,6 +271,7 @@ impl Sender {
                 }
                 Some(completion) = requests.next() => completion.ok(),
                 () = tokio::time::sleep(timeout) => None,
+                _ = release_signal.changed() => None,
             };
             transfers
                 .iter()

@@ -36,7 +36,7 @@ pub(super) enum Wakeup {
     Saved(Arc<SavedEvent>),
     /// A block has recorded the deal, or a reorg has dropped it.
     RecordingChanged { is_recorded: bool },
-    /// A block below the tip has released the deal, so operators will accept it again.
+    /// A block has released the deal, so operators will accept it again.
     Released,
 }
 
@@ -112,12 +112,15 @@ pub(super) struct DealTable {
     volumes: HashMap<VolumeId, VolumeEvents>,
     /// The deals recorded since the last call of [`DealTable::update_deals`].
     new_positions: HashMap<DealId, DealPosition>,
+    /// The volumes released since then, with the heights of those blocks.
+    new_releases: Vec<(VolumeId, Height)>,
 }
 
 impl DealTable {
     /// Creates an empty table.
     pub fn new(confirmation_depth: u64) -> Self {
-        Self { deals: HashMap::new(), confirmation_depth, volumes: HashMap::new(), new_positions: HashMap::new() }
+        let (deals, volumes, new_positions, new_releases) = Default::default();
+        Self { deals, confirmation_depth, volumes, new_positions, new_releases }
     }
 
     /// Lists the accounts that have pending deals, or returns `None` if they do not fit in a request.
@@ -139,6 +142,7 @@ impl DealTable {
             self.new_positions.insert(deal.deal_id, position);
         }
         for seal in events.seals {
+            self.new_releases.extend(seal.is_release().then_some((seal.volume_id, height)));
             self.volumes.entry(seal.volume_id).or_default().seals.push((height, seal));
         }
         for saved in events.saved {
@@ -156,6 +160,7 @@ impl DealTable {
     pub fn revert_blocks(&mut self, first_height: Height) {
         self.retain_events(|height| height < first_height);
         self.new_positions.retain(|_, position| position.height < first_height);
+        self.new_releases.retain(|(_, height)| *height < first_height);
         for deal in self.deals.values_mut() {
             deal.position.take_if(|position| position.height >= first_height);
             let restored = deal.released_position.take_if(|(_, release_height)| *release_height >= first_height);
@@ -172,24 +177,25 @@ impl DealTable {
     }
 
     /// Updates every deal's progress in one pass, and wakes the tasks whose deals were recorded, dropped or saved.
-    pub fn update_deals(&mut self, tip_height: Height, finalized_height: Height) {
+    /// Returns the volumes released since the last call.
+    pub fn update_deals(&mut self, tip_height: Height, finalized_height: Height) -> Vec<(VolumeId, Height)> {
         let confirmation_depth = self.confirmation_depth;
         self.retain_events(|height| height + 2 * confirmation_depth >= finalized_height);
         let new_positions = std::mem::take(&mut self.new_positions);
         let no_events = VolumeEvents::default();
         for deal in self.deals.values_mut() {
+            let new_position = new_positions.get(&deal.deal_id).copied();
+            deal.position = deal.position.or(new_position);
             if let Some(position) = deal.position
                 && let Some(height) = self.volumes.get(&position.volume_id).and_then(|it| it.find_release(&position))
             {
                 // Another batch with the same deal may have been waiting.
-                let is_recorded_again = new_positions.contains_key(&deal.deal_id);
-                let waker = deal.waker.take_if(|_| height < tip_height && !is_recorded_again);
-                if is_recorded_again || waker.is_some_and(|waker| waker.send(Wakeup::Released).is_ok()) {
-                    (deal.position, deal.released_position) = (None, Some((position, height)));
-                    deal.set_progress(Progress::Sending);
-                }
+                let next_position = new_position.filter(|new_position| *new_position != position);
+                // An upload that is not waiting finds that its batch is void.
+                drop(deal.waker.take_if(|_| next_position.is_none()).map(|waker| waker.send(Wakeup::Released)));
+                (deal.position, deal.released_position) = (next_position, Some((position, height)));
+                deal.set_progress(Progress::Sending);
             }
-            deal.position = deal.position.or_else(|| new_positions.get(&deal.deal_id).copied());
             let mut final_outcome = None;
             if let Some(DealPosition { volume_id, end_chunk, .. }) = deal.position {
                 let volume = self.volumes.get(&volume_id).unwrap_or(&no_events);
@@ -214,6 +220,7 @@ impl DealTable {
                 deal.is_reported_as_recorded = is_recorded;
             }
         }
+        std::mem::take(&mut self.new_releases)
     }
 }
 
@@ -287,15 +294,13 @@ mod tests {
     }
 
     #[test]
-    fn release_wakes_the_upload_one_block_later_and_a_reorg_restores_its_position() {
+    fn release_wakes_the_upload_at_once_and_a_reorg_restores_its_position() {
         let (mut table, _) = make_table();
         let (position, (sender, mut receiver)) = (table.deals[&0].position, oneshot::channel());
         let deal = table.deals.get_mut(&0).unwrap();
         (deal.waker, deal.is_reported_as_recorded) = (Some(sender), true);
         table.apply_block(BlockEvents { seals: vec![SealEvent::from_release(7, 9)], ..make_block(2) });
-        table.update_deals(2, 0);
-        assert!(receiver.try_recv().is_err());
-        table.update_deals(3, 0);
+        assert_eq!(table.update_deals(2, 0), [(7, 2)]);
         assert_eq!((receiver.try_recv(), table.deals[&0].position), (Ok(Wakeup::Released), None));
         table.revert_blocks(2);
         assert_eq!(table.deals[&0].position, position);

@@ -14,9 +14,9 @@ use tokio::sync::oneshot;
 use zinvault_ledger::Hash;
 use zinvault_ledger::ids::Height;
 
-use super::Subscriber;
 use super::near_nodes::Slot;
 use super::table::{DealTable, TrackedDeal, Wakeup};
+use super::{Sender, Subscriber};
 use crate::ClientError;
 use crate::chain::{ChainStatus, LightClient};
 use crate::transport::{CallError, Node};
@@ -50,6 +50,7 @@ impl FinalityPace {
 pub(crate) struct Tracker {
     light_client: Arc<LightClient>,
     subscriber: Arc<Subscriber>,
+    sender: Arc<Sender>,
     table: Mutex<DealTable>,
     next_registration_number: AtomicU64,
 }
@@ -74,9 +75,9 @@ type PushedEvents = (EventsRequest, Option<Vec<BlockEvents>>);
 
 impl Tracker {
     /// Creates a tracker, which does nothing until [`Tracker::follow_events`] runs.
-    pub fn new(light_client: Arc<LightClient>, subscriber: Arc<Subscriber>) -> Self {
+    pub fn new(light_client: Arc<LightClient>, subscriber: Arc<Subscriber>, sender: Arc<Sender>) -> Self {
         let table = Mutex::new(DealTable::new(light_client.network.confirmation_depth()));
-        Self { light_client, subscriber, table, next_registration_number: AtomicU64::new(0) }
+        Self { light_client, subscriber, sender, table, next_registration_number: AtomicU64::new(0) }
     }
 
     /// Tracks `deal` until the result is dropped.
@@ -118,7 +119,8 @@ impl Tracker {
                 // A holder keeps a request until the outcome is final, so an early one saves two round trips.
                 let is_early = pace.is_fast(time_unit) && !self.subscriber.is_active();
                 let early_height = if is_early { tip_height.saturating_sub(1) } else { 0 };
-                self.table.lock().update_deals(tip_height, final_height.max(early_height));
+                let releases = self.table.lock().update_deals(tip_height, final_height.max(early_height));
+                self.sender.record_releases(&releases);
             }
             may_subscribe = true;
             tokio::select! {

@@ -1,13 +1,14 @@
 //! Which co-holders are asked for acknowledgements, and when a silent or slow one is reported to the ledger.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
-use zinvault_ledger::ids::OperatorId;
+use zinvault_ledger::ids::{OperatorId, VolumeId};
 use zinvault_ledger::records::OperatorAction;
 use zinvault_ledger::volume::Volume;
 use zinvault_wire::{ErrorCode, WireError};
 
-use super::co_holder_probes::CoHolderProbes;
+use super::co_holder_probes::{CoHolderProbes, Findings};
 use super::slow_disk::SlowDisk;
 use crate::context::Context;
 use crate::holder::report_disk_status;
@@ -38,6 +39,8 @@ pub(super) struct CoHolders {
     silences: BTreeMap<OperatorId, Silence>,
     /// The co-holders whose latest failure has made them silent.
     unreported_ids: BTreeSet<OperatorId>,
+    /// The block timestamps until which this holder's reports of failed sealers count.
+    report_expiries_ms: BTreeMap<(VolumeId, OperatorId), u64>,
     pub probes: CoHolderProbes,
     slow_disk: SlowDisk,
 }
@@ -84,28 +87,54 @@ impl CoHolders {
         }
     }
 
-    /// Probes the co-holders, and asks the ledger to close the open volumes of those that are silent or slow.
+    /// Probes the other sealers, and reports those that are silent or slow to the ledger.
     pub fn advance(&mut self, context: &mut Context, outbox: &mut Outbox) {
-        for holder_id in self.probes.advance(context) {
-            self.unreported_ids.insert(holder_id);
-            // While the request is open, senders skip its later volumes, and it is not drawn as a standby.
-            let state = context.tip();
-            if self.probes.is_silent(context, &holder_id) && state.may_request_heartbeat(&holder_id, state.height()) {
-                outbox.push_record(OperatorAction::RequestHeartbeats(vec![holder_id]));
-            }
-        }
+        let Findings { failed_ids, certain_ids } = self.probes.advance(context);
+        self.report_failed_sealers(context, outbox, &failed_ids);
         self.slow_disk.advance(context, &self.probes);
         if std::mem::replace(&mut context.is_withdrawn, self.slow_disk.is_withdrawn()) != context.is_withdrawn {
             report_disk_status(context, outbox);
         }
-        for holder_id in std::mem::take(&mut self.unreported_ids) {
-            for volume in context.tip().list_open_volumes() {
+        let state = context.tip();
+        for holder_id in certain_ids.into_iter().chain(std::mem::take(&mut self.unreported_ids)) {
+            let closing =
+                self.probes.volume_ids.iter().filter_map(|id| state.get_volume(*id)).filter(|it| !it.is_open());
+            for volume in state.list_open_volumes().chain(closing.filter(|it| it.takes_failure_reports())) {
                 if [context.operator_id, holder_id].iter().all(|id| volume.holder_ids().contains(id))
                     && !volume.silence_reports.contains(&(context.operator_id, holder_id))
                     && outbox.push_record(OperatorAction::ReportSilentHolder { volume_id: volume.id, holder_id })
                 {
                     let fault = self.probes.find_fault(context, &holder_id).unwrap_or("refusing uploads");
                     tracing::info!(volume_id = volume.id, %holder_id, fault, "reporting a co-holder");
+                    // While the request is open, senders skip its later volumes, and it is not drawn as a standby.
+                    if fault == "silent" && state.may_request_heartbeat(&holder_id, state.height()) {
+                        outbox.push_record(OperatorAction::RequestHeartbeats(vec![holder_id]));
+                    }
+                }
+            }
+        }
+    }
+
+    fn report_failed_sealers(&mut self, context: &Context, outbox: &mut Outbox, failed_ids: &[OperatorId]) {
+        let state = context.tip();
+        if failed_ids.is_empty() || !state.rules().releases_on_reports {
+            return;
+        }
+        let (timestamp_ms, lifetime_ms) = (state.timestamp_ms(), state.parameters().get_failure_report_lifetime_ms());
+        self.report_expiries_ms.retain(|_, expiry_ms| timestamp_ms < *expiry_ms);
+        let volumes = self.probes.volume_ids.iter().filter_map(|id| state.get_volume(*id));
+        for volume in volumes.filter(|it| it.takes_failure_reports() && it.holder_ids().contains(&context.operator_id))
+        {
+            for sealer_id in volume.list_sealer_ids().filter(|id| failed_ids.contains(id)) {
+                if let Entry::Vacant(entry) = self.report_expiries_ms.entry((volume.id, sealer_id)) {
+                    entry.insert(timestamp_ms.saturating_add(lifetime_ms));
+                    outbox.push_record(OperatorAction::ReportFailedSealer {
+                        volume_id: volume.id,
+                        sealer_id,
+                        timestamp_ms,
+                    });
+                    let fault = self.probes.find_fault(context, &sealer_id);
+                    tracing::info!(volume_id = volume.id, %sealer_id, fault, "reporting a failed sealer");
                 }
             }
         }

@@ -7,6 +7,7 @@
 mod co_holder_probes;
 mod co_holders;
 mod early_copies;
+mod probed_peer;
 mod relay;
 mod replication;
 mod reservations;
@@ -32,10 +33,10 @@ use zinvault_seal::Hash;
 use zinvault_upload::Router;
 use zinvault_wire::{ErrorCode, MAX_BUFFERED_FILE_SIZE, RetryScope, WireError};
 
-pub use self::co_holder_probes::{HolderCondition, ProbeResult};
 use self::co_holders::CoHolders;
 pub use self::early_copies::SegmentRoute;
 use self::early_copies::find_sending_holder;
+pub use self::probed_peer::{HolderCondition, ProbeResult};
 pub use self::relay::Relay;
 use self::replication::Replications;
 use self::reservations::{Reservations, convert_deal_error};

@@ -153,14 +153,18 @@ impl Ingest<'_> {
 
     /// The senders can then use another volume long before the offers time out.
     fn fail_offers_to_silent_holders(&mut self) {
-        let mut offer_ids = Vec::new();
+        let mut failures = Vec::new();
         for (&group_id, group) in self.state.replications.groups.iter().filter(|(_, group)| !group.is_streamed) {
             let silent =
                 group.unanswered.iter().find(|it| self.state.co_holders.probes.is_silent(self.context, &it.id));
-            offer_ids.extend(silent.map(|co_holder| OfferId { group_id, co_holder_id: co_holder.id }));
+            failures.extend(silent.map(|co_holder| (group_id, co_holder.id)));
         }
-        for offer_id in offer_ids {
-            self.handle_answer(offer_id, Err(OfferRefusal { is_busy: true, reason: "it answers no probe".to_owned() }));
+        for (group_id, co_holder_id) in failures {
+            let Some(Group { upload_ids, offer, .. }) = self.state.replications.groups.remove(&group_id) else {
+                continue;
+            };
+            let message = format!("holder {co_holder_id} of volume {} answers no probe", offer.volume_id);
+            self.refuse_uploads(upload_ids, WireError::new(ErrorCode::NoWritableVolume, message));
         }
     }
 

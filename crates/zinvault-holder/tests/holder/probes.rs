@@ -1,9 +1,10 @@
 //! An entry holder's probes of its co-holders, on a chain that makes four blocks a second.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use zinvault_holder::ingest::{HolderCondition, IngestAction, IngestEvent, ProbeResult};
 use zinvault_holder::{Action, Event};
+use zinvault_ledger::Hash;
 use zinvault_ledger::batch::Batch;
 use zinvault_ledger::ids::{OperatorId, VolumeId};
 use zinvault_ledger::parameters::Parameters;
@@ -20,10 +21,11 @@ const STEPS_PER_BLOCK: u64 = 5;
 struct Behavior {
     round_trip_ms: u64,
     sync_ms: u32,
+    queue_delay_ms: u32,
     lag_block_count: u64,
 }
 
-const FROZEN: Behavior = Behavior { round_trip_ms: 1_000_000, sync_ms: 0, lag_block_count: 0 };
+const FROZEN: Behavior = Behavior { round_trip_ms: 1_000_000, sync_ms: 0, queue_delay_ms: 0, lag_block_count: 0 };
 
 struct ProbedVolume {
     viewed: ViewedChain,
@@ -34,8 +36,13 @@ struct ProbedVolume {
     others: Behavior,
     makes_blocks: bool,
     /// The start times of the unanswered probes.
-    probes: BTreeMap<OperatorId, u64>,
+    probes: Vec<(OperatorId, u64)>,
+    /// Those that the holder has reported alone.
     reported_ids: BTreeSet<OperatorId>,
+    /// Those whose reports need the other holders.
+    failed_ids: BTreeSet<OperatorId>,
+    /// A record is submitted again at every tip.
+    seen_hashes: BTreeSet<Hash>,
     disk_reports: Vec<bool>,
 }
 
@@ -58,7 +65,9 @@ impl ProbedVolume {
             co_holder: behavior,
             others: behavior,
             makes_blocks: true,
-            probes: BTreeMap::new(),
+            probes: Vec::new(),
+            failed_ids: BTreeSet::new(),
+            seen_hashes: BTreeSet::new(),
             reported_ids: BTreeSet::new(),
             disk_reports: Vec::new(),
         };
@@ -79,11 +88,11 @@ impl ProbedVolume {
             }
             let get_behavior = |id: &OperatorId| if *id == self.co_holder_id { self.co_holder } else { self.others };
             let is_answered =
-                |id: &OperatorId, start_ms: &mut u64| *start_ms + get_behavior(id).round_trip_ms <= now_ms;
+                |(id, start_ms): &mut (OperatorId, u64)| *start_ms + get_behavior(id).round_trip_ms <= now_ms;
             let answers = self.probes.extract_if(.., is_answered).map(|(operator_id, _)| {
-                let Behavior { sync_ms, lag_block_count, .. } = get_behavior(&operator_id);
+                let Behavior { sync_ms, queue_delay_ms, lag_block_count, .. } = get_behavior(&operator_id);
                 let tip_height = self.viewed.chain.state.height().saturating_sub(lag_block_count);
-                let result = ProbeResult::Answered(Some(HolderCondition { tip_height, sync_ms, queue_delay_ms: 0 }));
+                let result = ProbeResult::Answered(Some(HolderCondition { tip_height, sync_ms, queue_delay_ms }));
                 Event::Ingest(IngestEvent::HolderProbed { operator_id, result })
             });
             actions.extend(self.entry.give_events(answers));
@@ -94,13 +103,16 @@ impl ProbedVolume {
     fn record_actions(&mut self, actions: &[Action]) {
         for action in actions {
             if let Action::Ingest(IngestAction::ProbeHolder { operator_id, .. }) = action {
-                self.probes.insert(*operator_id, self.entry.now_ms);
+                self.probes.push((*operator_id, self.entry.now_ms));
             }
         }
         for batch in list_batches(actions) {
             let Batch::Operator(record) = batch.batch() else { continue };
             match record.body.action {
                 OperatorAction::ReportSilentHolder { holder_id, .. } => _ = self.reported_ids.insert(holder_id),
+                OperatorAction::ReportFailedSealer { sealer_id, .. } if self.seen_hashes.insert(batch.hash()) => {
+                    self.failed_ids.insert(sealer_id);
+                }
                 OperatorAction::SetDiskFull(is_full) => self.disk_reports.push(is_full),
                 _ => {}
             }
@@ -116,6 +128,7 @@ impl ProbedVolume {
 
     #[track_caller]
     fn assert_unaffected(&mut self) {
+        assert_eq!(self.failed_ids, [].into());
         assert_eq!((self.find_refusal(), &self.reported_ids, &self.disk_reports), (None, &[].into(), &Vec::new()));
     }
 
@@ -132,6 +145,8 @@ fn unused_volume_of_a_frozen_co_holder_refuses_within_a_few_round_trips_and_is_r
     fixture.co_holder = FROZEN;
     fixture.run_for(1_250);
     assert!(fixture.find_refusal().unwrap().ends_with("is silent"));
+    // That report has no effect unless the other co-holder agrees.
+    assert_eq!(std::mem::take(&mut fixture.failed_ids), [fixture.co_holder_id].into());
     fixture.co_holder = normal;
     fixture.run_for(2_000);
     fixture.assert_unaffected();
@@ -140,6 +155,35 @@ fn unused_volume_of_a_frozen_co_holder_refuses_within_a_few_round_trips_and_is_r
     // The longest permitted round trip is 4 s.
     fixture.run_for(5_250);
     assert_eq!(fixture.reported_ids, [fixture.co_holder_id].into());
+}
+
+#[test]
+fn frozen_co_holder_or_standby_is_reported_as_failed_within_a_second() {
+    for is_standby in [false, true] {
+        let mut fixture = ProbedVolume::start(10, Behavior { round_trip_ms: 200, ..Behavior::default() });
+        if is_standby {
+            let volume = fixture.viewed.chain.state.get_volume(fixture.volume_id).unwrap();
+            fixture.co_holder_id = volume.list_sealer_ids().last().unwrap();
+        }
+        fixture.co_holder = FROZEN;
+        fixture.run_for(250);
+        assert_eq!(fixture.failed_ids, [].into());
+        fixture.run_for(750);
+        assert_eq!((&fixture.failed_ids, &fixture.reported_ids), (&[fixture.co_holder_id].into(), &[].into()));
+    }
+}
+
+#[test]
+fn nobody_is_reported_as_failed_while_most_operators_are_overloaded_or_silent() {
+    let overloaded = Behavior { queue_delay_ms: 500, ..Behavior::default() };
+    for (others, co_holder) in
+        [(overloaded, FROZEN), (overloaded, Behavior { sync_ms: 2_500, ..overloaded }), (FROZEN, FROZEN)]
+    {
+        let mut fixture = ProbedVolume::start(10, Behavior::default());
+        (fixture.others, fixture.co_holder) = (others, co_holder);
+        fixture.run_for(2_500);
+        assert_eq!(fixture.failed_ids, [].into());
+    }
 }
 
 #[test]
@@ -173,7 +217,7 @@ fn slow_co_holder_is_avoided_unless_all_are_slow_or_the_network_is_small() {
         fixture.run_for(1_500);
         assert!(fixture.find_refusal().unwrap().ends_with("is slow") && fixture.reported_ids.is_empty());
         fixture.run_for(3_000);
-        assert_eq!(fixture.reported_ids, [fixture.co_holder_id].into());
+        assert_eq!([&fixture.reported_ids, &fixture.failed_ids], [&[fixture.co_holder_id].into(); 2]);
 
         let mut busy_network = ProbedVolume::start(10, behavior);
         busy_network.set_own_sync_time(behavior.sync_ms.into());

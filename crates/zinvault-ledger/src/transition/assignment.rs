@@ -139,7 +139,9 @@ impl Transition<'_> {
             must_resume: operator.must_resume(),
             domains: self.get_failure_domains(operator),
             draw_balances: operator.placement.draw_balances.into(),
-            is_unreliable: self.now_ms() < operator.probation_end_ms || self.unresponsive_ids.contains(&operator.id),
+            is_unreliable: self.now_ms() < operator.probation_end_ms
+                || self.unresponsive_ids.contains(&operator.id)
+                || self.state.rules().releases_on_reports && self.state.has_overdue_heartbeat(operator),
         }
     }
 

@@ -49,13 +49,22 @@ impl Transition<'_> {
         ensure!(!requested_ids.is_empty(), BatchError::Stale);
         let fee = self.parameters.demand_deposit / REQUEST_FEE_DIVISOR;
         self.charge_bond(sender_id, fee * requested_ids.len() as u64)?;
-        let request = HeartbeatRequest { height: self.height(), time_ms: self.now_ms(), is_answered: false };
-        for operator_id in requested_ids {
-            self.get_operator_mut(operator_id).last_heartbeat_request = Some(request);
-            self.outcomes.push(Outcome::HeartbeatRequested { operator_id: *operator_id, requester_id: *sender_id });
-        }
-        self.require_burial();
+        requested_ids.into_iter().for_each(|operator_id| self.open_heartbeat_request(sender_id, operator_id));
         Ok(())
+    }
+
+    /// Lets the ledger find out whether a reported sealer is silent, which keeps it from new volumes and starts its repair.
+    pub(super) fn request_heartbeat_without_fee(&mut self, sender_id: &OperatorId, operator_id: &OperatorId) {
+        if self.state.may_request_heartbeat(operator_id, self.height()) {
+            self.open_heartbeat_request(sender_id, operator_id);
+        }
+    }
+
+    fn open_heartbeat_request(&mut self, sender_id: &OperatorId, operator_id: &OperatorId) {
+        let request = HeartbeatRequest { height: self.height(), time_ms: self.now_ms(), is_answered: false };
+        self.get_operator_mut(operator_id).last_heartbeat_request = Some(request);
+        self.outcomes.push(Outcome::HeartbeatRequested { operator_id: *operator_id, requester_id: *sender_id });
+        self.require_burial();
     }
 
     /// Answers a request for a heartbeat, or ends a suspension.

@@ -18,6 +18,7 @@ mod disputed_times;
 mod disruptions;
 mod early_repair;
 mod epoch;
+mod failure_reports;
 #[cfg(test)]
 mod false_declaration_tests;
 mod founders;
@@ -61,6 +62,7 @@ pub use self::builder::{ANSWER_RESERVE_BYTES, BlockTemplate, BuiltBlock, build_b
 pub use self::candidate::{verify_candidate, verify_ticket_record};
 pub(crate) use self::context::Transition;
 pub use self::epoch::RestartError;
+pub use self::failure_reports::FailureReport;
 pub(crate) use self::moves::Moves;
 pub(crate) use self::queues::QueueCursors;
 pub use self::replacements::MAX_CONCURRENT_REPAIRS;

@@ -38,6 +38,9 @@ impl Transition<'_> {
             OperatorAction::ReportSilentHolder { volume_id, holder_id } => {
                 self.apply_silence_report(operator_id, volume_id, holder_id)?
             }
+            OperatorAction::ReportFailedSealer { volume_id, sealer_id, timestamp_ms } => {
+                self.apply_failure_report(operator_id, volume_id, sealer_id, timestamp_ms)?
+            }
             OperatorAction::ReportLoss { volume_id, replica_root } => {
                 self.apply_loss_report(operator_id, volume_id, replica_root, signing_height)?;
             }

@@ -68,6 +68,7 @@ impl Transition<'_> {
             self.save_sealed_deals(volume);
         } else {
             self.save_attested_deals(volume);
+            self.release_abandoned_deals(volume);
             if volume.standbys.timeout.is_none() {
                 self.release_stalled_deals(volume);
             }

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use super::Transition;
 use super::seals::compute_sealing_ms;
-use crate::ids::{CHUNK_BYTES, OperatorId};
+use super::{AppliedBlock, Transition};
+use crate::ids::{CHUNK_BYTES, OperatorId, VolumeId};
 use crate::outcome::Outcome;
 use crate::state::{DISPUTED_TIME_MS, State};
 use crate::volume::{Append, ProgressMark, Volume};
@@ -23,6 +23,21 @@ impl Volume {
     }
 }
 
+impl AppliedBlock {
+    /// Lists the volumes that record no batch after this block, each with the number of chunks that it keeps.
+    ///
+    /// A volume that closes for any other cause still takes the batches that are under way.
+    pub fn list_releases(&self) -> impl Iterator<Item = (VolumeId, u64)> {
+        self.outcomes.iter().filter_map(|outcome| match *outcome {
+            Outcome::DealsReleased { volume_id, prefix, .. } => Some((volume_id, prefix.chunk_count)),
+            Outcome::VolumeClosed { volume_id } => {
+                self.state.get_volume(volume_id).is_none_or(|it| it.is_truncated).then_some((volume_id, u64::MAX))
+            }
+            _ => None,
+        })
+    }
+}
+
 impl State {
     /// Lists the volumes whose receipts wait for `sealer_id`.
     pub fn list_waiting_volumes(&self, sealer_id: OperatorId) -> impl Iterator<Item = &Volume> {
@@ -32,6 +47,14 @@ impl State {
 }
 
 impl Transition<'_> {
+    /// Releases the deals that an abandoned volume has not saved in this block.
+    pub(super) fn release_abandoned_deals(&mut self, volume: &mut Volume) {
+        if volume.is_truncated && volume.has_releasable_deals() && self.state.rules().releases_on_reports {
+            self.release_deals(volume);
+            volume.standbys.timeout = None;
+        }
+    }
+
     /// Releases the unsaved deals once attested bytes have not grown at `min_sealing_rate` for both `release_ms` and
     /// `release_blocks`.
     pub(crate) fn release_stalled_deals(&mut self, volume: &mut Volume) {

@@ -55,6 +55,12 @@ impl Transition<'_> {
         for operator_id in [reporter_id, holder_id] {
             ensure!(volume.holder_ids().contains(&operator_id), BatchError::NotHolder { operator_id, volume_id });
         }
+        if self.state.rules().releases_on_reports {
+            ensure!(volume.takes_failure_reports() && reporter_id != holder_id, BatchError::Stale);
+            self.abandon_volume(&mut volume, reporter_id, holder_id);
+            self.store_volume(volume);
+            return Ok(());
+        }
         let is_new = !volume.silence_reports.contains(&(reporter_id, holder_id));
         ensure!(is_new && volume.is_open() && reporter_id != holder_id, BatchError::Stale);
         volume.silence_reports.push((reporter_id, holder_id));
@@ -66,6 +72,19 @@ impl Transition<'_> {
         }
         self.store_volume(volume);
         Ok(())
+    }
+
+    /// Makes the volume take no further batch. At the end of the block, the deals that it cannot save are released.
+    ///
+    /// The reporter is charged too, unless the ledger itself shows that `sealer_id` is silent.
+    pub(super) fn abandon_volume(&mut self, volume: &mut Volume, reporter_id: OperatorId, sealer_id: OperatorId) {
+        let is_proven = self.state.has_overdue_heartbeat(self.get_operator(&sealer_id));
+        let blamed_ids = Vec::from_iter((!is_proven).then_some(reporter_id).into_iter().chain([sealer_id]));
+        self.charge_for_lost_volume(volume, &blamed_ids);
+        volume.is_truncated = true;
+        if volume.is_open() {
+            self.close_volume(volume);
+        }
     }
 
     pub(crate) fn close_volume(&mut self, volume: &mut Volume) {

@@ -30,6 +30,13 @@ const MAX_MAJORITY_DISMISSALS: u8 = 2;
 const REPORT_FEE_DIVISOR: u64 = 100;
 
 impl Volume {
+    /// Returns whether the waiting deals need a standby that has yet to copy the saved files.
+    pub(super) fn lacks_standby_for_waiting_deals(&self) -> bool {
+        self.has_releasable_deals()
+            && self.list_current_standbys().next().is_none()
+            && self.count_standby_chunks() < self.prefix.chunk_count
+    }
+
     fn find_standby_index(&self, operator_id: OperatorId) -> Result<usize, BatchError> {
         let is_match = |it: &Standby| it.operator_id == operator_id && it.status != StandbyStatus::Dismissed;
         self.standbys.copies.iter().position(is_match).ok_or(BatchError::NotHolder { operator_id, volume_id: self.id })
@@ -129,6 +136,7 @@ impl Transition<'_> {
 
     /// Brings the standbys in line with their operators' standing, and makes them the first replacements.
     pub(crate) fn update_standbys(&mut self, volume: &mut Volume) {
+        self.expire_failure_reports(volume);
         for index in 0..volume.standbys.copies.len() {
             let operator_id = volume.standbys.copies[index].operator_id;
             let has_vacancy = volume.list_good_standbys(0).count() < volume.count_required_standbys(self.parameters);
@@ -138,6 +146,7 @@ impl Transition<'_> {
                 operator.membership == Membership::Active && !operator.is_suspended && !lacks_space
             });
             let repaired = volume.find_replica(&operator_id).map(|repairer| repairer.version);
+            let is_reported = volume.is_reported_by_all(operator_id);
             let standby = &mut volume.standbys.copies[index];
             if let Some(version) = repaired.filter(|version| version.sealed_chunk_count >= volume.prefix.chunk_count) {
                 (standby.version, standby.catch_up_deadline_ms) = (version, None);
@@ -148,7 +157,7 @@ impl Transition<'_> {
                 StandbyStatus::Active if !is_available || is_overdue => {
                     self.set_standby_status(volume, index, StandbyStatus::Lapsed);
                 }
-                StandbyStatus::Lapsed if is_available && is_current && has_vacancy => {
+                StandbyStatus::Lapsed if is_available && is_current && has_vacancy && !is_reported => {
                     self.set_standby_status(volume, index, StandbyStatus::Active);
                 }
                 _ if !is_available || is_overdue => standby.catch_up_deadline_ms = None,
@@ -174,6 +183,24 @@ impl Transition<'_> {
         }
     }
 
+    fn lapse_late_standby(&mut self, volume: &mut Volume, index: usize) {
+        self.set_standby_status(volume, index, StandbyStatus::Lapsed);
+        let standby = &mut volume.standbys.copies[index];
+        // A replacement seals the whole volume, which would feed the overload that has made this one late.
+        if standby.version.sealed_chunk_count > 0 && volume.standby_grace_count < self.state.rules().max_standby_graces
+        {
+            volume.standby_grace_count += 1;
+            standby.catch_up_deadline_ms = Some(self.now_ms() + GRACE_UNITS * self.parameters.time_unit_ms);
+        }
+    }
+
+    /// Treats a standby that all holders report like one that has missed the timeout.
+    pub(super) fn lapse_reported_standby(&mut self, volume: &mut Volume, operator_id: OperatorId) {
+        if let Ok(index) = volume.find_standby_index(operator_id) {
+            self.lapse_late_standby(volume, index);
+        }
+    }
+
     /// Counts the chunks that may be saved now. A standby that alone has held them back for the timeout lapses.
     ///
     /// One standby must be attested. The others need only a record, since a false one gains nothing over the timeout.
@@ -183,15 +210,7 @@ impl Transition<'_> {
         if let Some(timeout) = volume.standbys.timeout.take_if(is_due) {
             let is_late = |standby: &Standby| standby.covers(saved_count) && !standby.covers(timeout.chunk_count);
             while let Some(index) = volume.standbys.copies.iter().position(is_late) {
-                self.set_standby_status(volume, index, StandbyStatus::Lapsed);
-                let standby = &mut volume.standbys.copies[index];
-                // A replacement seals the whole volume, which would feed the overload that has made this one late.
-                if standby.version.sealed_chunk_count > 0
-                    && volume.standby_grace_count < self.state.rules().max_standby_graces
-                {
-                    volume.standby_grace_count += 1;
-                    standby.catch_up_deadline_ms = Some(self.now_ms() + GRACE_UNITS * self.parameters.time_unit_ms);
-                }
+                self.lapse_late_standby(volume, index);
             }
         }
         let savable_count =

@@ -25,7 +25,7 @@ fn draw_batch(chain: &mut TestChain, random: &mut StdRng) -> Option<VerifiedBatc
     let replica = volume.replicas.choose(random)?;
     let (volume_id, holder_id, replica_root) = (volume.id, replica.operator_id, replica.version.replica_root);
     let amount = random.random_range(0..INITIAL_BALANCE / 2);
-    Some(match random.random_range(0..116) {
+    Some(match random.random_range(0..126) {
         0..40 => chain.build_upload(account_id, volume_id, &vec![0; random.random_range(0..3_000)]),
         40..46 => {
             chain.sign_deposit(derive_account_keyring(account_index).public_key(), amount, random.random_range(1..4))
@@ -50,6 +50,11 @@ fn draw_batch(chain: &mut TestChain, random: &mut StdRng) -> Option<VerifiedBatc
         110..116 => {
             let standby_id = volume.standbys.copies.choose(random)?.operator_id;
             chain.sign_operator_action(holder_id, OperatorAction::ReportStandby { volume_id, standby_id })
+        }
+        116..126 => {
+            let (sealer_id, timestamp_ms) = (volume.list_sealer_ids().choose(random)?, chain.state.timestamp_ms());
+            let action = OperatorAction::ReportFailedSealer { volume_id, sealer_id, timestamp_ms };
+            chain.sign_operator_action(holder_id, action)
         }
         // Operator 0 stays honest and online, so that there is always a producer.
         _ if [operator.id, holder_id].contains(&derive_operator_id(0)) => return None,

@@ -10,6 +10,7 @@ mod confirmed_time;
 mod conservation;
 mod deals;
 mod demands;
+mod failure_reports;
 mod formats;
 mod founders;
 mod history;

@@ -295,6 +295,19 @@ fn release_carries_no_backdated_time_to_honest_holders() {
     assert!(entry.recorded_at_ms + 3 * chain.state.parameters().time_unit_ms >= upload_ms);
 }
 
+#[test]
+fn report_in_a_backdated_block_carries_no_backdated_time_to_honest_holders() {
+    let mut chain = start_fast_chain();
+    let (upload_ms, built) = record_backdated_upload(&mut chain, 2);
+    let volume_id = built.applied.appended[0].volume_id;
+    let [reporter_id, _, holder_id] = get_volume(&chain, volume_id).holder_ids();
+    let report = chain.sign_operator_action(reporter_id, OperatorAction::ReportSilentHolder { volume_id, holder_id });
+    assert!(has_release(&[chain.produce_block(vec![report])]));
+    produce_block_at(&mut chain, upload_ms);
+    let max_backdating_ms = 2 * (chain.state.parameters().confirmation_depth + 1) * chain.state.pace().round_trip_ms;
+    assert!(record_retry(&mut chain) + max_backdating_ms >= upload_ms);
+}
+
 fn produce_block_at(chain: &mut TestChain, timestamp_ms: u64) -> BuiltBlock {
     let mut template = chain.run_lottery();
     template.timestamp_ms = timestamp_ms;

@@ -46,11 +46,10 @@ fn describe_block(block: &ChainBlock, account_ids: Option<&BTreeSet<AccountId>>)
             Outcome::SealRecorded { volume_id, operator_id, version } => {
                 events.seals.push(SealEvent { volume_id, operator_id, sealed_chunk_count: version.sealed_chunk_count });
             }
-            Outcome::DealsReleased { volume_id, prefix, .. } => {
-                events.seals.push(SealEvent::from_release(volume_id, prefix.chunk_count));
-            }
             _ => {}
         }
     }
+    let releases = block.applied.list_releases();
+    events.seals.extend(releases.map(|(volume_id, chunk_count)| SealEvent::from_release(volume_id, chunk_count)));
     events
 }

@@ -11,12 +11,13 @@ use zinvault_holder::{Action, Event};
 use zinvault_ledger::batch::Batch;
 use zinvault_ledger::ids::VolumeId;
 use zinvault_ledger::outcome::Outcome;
+use zinvault_ledger::records::{OperatorAction, OperatorRecord, Signed};
 use zinvault_ledger::volume::Volume;
 use zinvault_wire::{ErrorCode, RetryScope, WireError};
 
 use super::{Coalition, Saboteurs};
 use crate::simulation::{Actor, Simulation};
-use crate::world::{NodeIndex, World};
+use crate::world::{NodeIndex, World, make_signer, trust_batch};
 
 /// A member starts to omit chunks at one in this many tasks, so that some of its volumes have saved files by then.
 const TASKS_PER_OMISSION: u32 = 3;
@@ -42,6 +43,8 @@ pub enum HolderStrategy {
     RefuseAccounts,
     /// Acknowledges with a made-up presealed root, seals later, and attests other members unchecked
     FakePreseals,
+    /// Reports an honest co-holder of each mixed volume at its first deal, and attests nothing
+    ReportMixedVolumes,
 }
 
 /// The members are divided evenly among `strategies`.
@@ -99,7 +102,7 @@ impl DishonestHolders {
     fn filter_check(&self, world: &mut World, index: NodeIndex, check: &SpotCheck) -> bool {
         let is_attestation = matches!(check.kind, SpotCheckKind::Attestation { .. });
         match self.find_strategy(index) {
-            Some(HolderStrategy::NeverAttest) if is_attestation => {
+            Some(HolderStrategy::NeverAttest | HolderStrategy::ReportMixedVolumes) if is_attestation => {
                 self.find_mixed_volume(world, index, check.volume_id).is_none()
             }
             Some(_) if self.coalition.has_operator(world, &check.holder_id) => {
@@ -151,6 +154,22 @@ impl Actor for DishonestHolders {
         match &mut action {
             Action::StartSealing { task, .. } if self.find_strategy(index) == Some(HolderStrategy::OmitChunks) => {
                 self.start_omitting(world, index, task.volume_id);
+            }
+            Action::StartSealing { task, view, .. }
+                if self.find_strategy(index) == Some(HolderStrategy::ReportMixedVolumes) =>
+            {
+                let (state, operator_id) = (&view.tip.state, world.nodes[index].operator_id?);
+                let holder_ids = self.find_mixed_volume(world, index, task.volume_id).map(Volume::holder_ids);
+                let honest_id = holder_ids.into_iter().flatten().find(|id| !self.coalition.has_operator(world, id));
+                if let Some(holder_id) = honest_id {
+                    let action = OperatorAction::ReportSilentHolder { volume_id: task.volume_id, holder_id };
+                    let body = OperatorRecord { operator_id, challenge: state.latest_challenge(), action };
+                    let signer = make_signer(state.get_operator(&operator_id)?.keys.signing_key);
+                    let batch = trust_batch(Batch::Operator(Signed { body, signer }));
+                    if state.check_batch(&batch).is_ok() {
+                        world.call_engine(index, |engine, now_ms| drop(engine.submit_batch(now_ms, batch)));
+                    }
+                }
             }
             Action::RunSpotCheck { check, .. } if !self.filter_check(world, index, check) => return None,
             Action::Ingest(IngestAction::SendOffer { offer, requests, .. })

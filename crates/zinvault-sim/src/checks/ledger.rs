@@ -13,6 +13,7 @@ use zinvault_ledger::ids::{Height, OperatorId, VolumeId};
 use zinvault_ledger::outcome::Outcome;
 use zinvault_ledger::parity::MIN_SHARD_COUNT;
 use zinvault_ledger::saved::{RecordedSeal, Saved};
+use zinvault_ledger::standby::StandbyStatus;
 use zinvault_ledger::state::State;
 use zinvault_ledger::volume::{Replica, Volume};
 use zinvault_seal::Hash;
@@ -250,12 +251,17 @@ impl Actor for LedgerCheck {
                     check_promotion(world, state, volume_id, &operator_id);
                 }
                 Outcome::DealsReleased { deal_count, .. } => self.released_deal_count += deal_count,
+                Outcome::StandbyChanged { status: StandbyStatus::Lapsed, .. } => {
+                    *world.metrics.extra_figures.entry("standby_lapses").or_default() += 1.0
+                }
                 _ => {}
             }
             if let Some(volume_id) = outcome.volume_id() {
                 check_volume(world, state, volume_id);
             }
         }
+        let released_ids = BTreeSet::from_iter(block.applied.list_releases().map(|(volume_id, _)| volume_id));
+        *world.metrics.extra_figures.entry("released_volumes").or_default() += released_ids.len() as f64;
         self.recorded_deal_count += block.applied.appended.iter().map(|deals| deals.entries.len()).sum::<usize>();
         let credits = state.sum_credits();
         if credits != expected_credits || state.supply() != expected_credits {

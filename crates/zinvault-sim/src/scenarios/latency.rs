@@ -4,6 +4,8 @@ use std::ops::RangeInclusive;
 
 use clap::ValueEnum;
 use zinvault_ledger::pace::Pace;
+use zinvault_ledger::upload_order::VolumeRole;
+use zinvault_ledger::volume::Volume;
 
 use super::{ScenarioOptions, build_filing_load, start_under_load};
 use crate::adversaries::{Coalition, DelayLiar, FloodDropper, ShareMeter};
@@ -16,8 +18,13 @@ use crate::world::World;
 /// The voters report their link delays within this time, before the load starts.
 const WARM_UP_MS: u64 = 40_000;
 const LOAD_BEFORE_FAILURE_MS: u64 = 20_000;
+const FAULT_MS: u64 = WARM_UP_MS + LOAD_BEFORE_FAILURE_MS;
+/// The figures `fault_receipt_*` cover the uploads from this long before a failure to [`ONSET_TAIL_MS`] after it.
+const ONSET_LEAD_MS: u64 = 10_000;
+const ONSET_TAIL_MS: u64 = 20_000;
+const PARTITION_MS: u64 = 60_000;
 const MAX_SETTLING_MS: u64 = 120_000;
-/// The time after an overload from which receipts count again.
+/// The time after an overload or a partition from which receipts count again.
 const OVERLOAD_RECOVERY_MS: u64 = 30_000;
 /// The delay of the links of distant operators.
 const DISTANT_DELAY_MS: u64 = 200;
@@ -30,10 +37,14 @@ pub enum Condition {
     Steady,
     /// One upload a minute, so that most meet an idle network
     Idle,
-    /// A tenth of the operators is killed
+    /// `--fault-fraction` of the operators is killed
     Killed,
-    /// A tenth of the operators is frozen
+    /// That fraction is frozen
     Frozen,
+    /// That fraction is slow: half of it has a fifth of its CPU, and the rest 10 Mbit/s
+    Slow,
+    /// The nodes with even and with odd indices are cut off from each other for 60 s
+    Partition,
     /// The links change to delays of 0 to 2 s, and back
     LinkChange,
     /// A tenth of the operators is 200 ms from every node; its block share is `attacker_block_share`
@@ -59,13 +70,22 @@ pub(super) fn run_latency(seed: u64, options: &ScenarioOptions) -> Metrics {
     }
     let mut simulation = start_under_load(config, &load);
     let tenth = Coalition::with_weight(operator_count, 0.1);
+    let mut measured_period_ms = None;
     match options.condition {
         Condition::Steady | Condition::Idle => {}
-        Condition::Killed | Condition::Frozen => {
-            simulation.run_for(WARM_UP_MS + LOAD_BEFORE_FAILURE_MS);
+        Condition::Killed | Condition::Frozen | Condition::Slow => {
+            simulation.run_for(FAULT_MS);
             simulation.world.metrics.receipt_latencies_ms.clear();
-            let fail_node = if options.condition == Condition::Killed { World::stop_node } else { World::pause_node };
-            (0..tenth.member_count).for_each(|index| fail_node(&mut simulation.world, index));
+            fail_operators(&mut simulation.world, options.condition, options.fault_fraction.unwrap_or(0.1));
+            measured_period_ms = Some(FAULT_MS - ONSET_LEAD_MS..FAULT_MS + ONSET_TAIL_MS);
+        }
+        Condition::Partition => {
+            simulation.run_for(FAULT_MS);
+            let sides = (0..simulation.world.nodes.len()).map(|index| (index % 2) as u8).collect();
+            simulation.world.partition_network(sides, false);
+            simulation.run_for(PARTITION_MS);
+            simulation.world.heal_network();
+            measured_period_ms = Some(FAULT_MS + PARTITION_MS + OVERLOAD_RECOVERY_MS..u64::MAX);
         }
         Condition::LinkChange => {
             simulation.run_for(WARM_UP_MS + duration_ms / 5);
@@ -98,7 +118,36 @@ pub(super) fn run_latency(seed: u64, options: &ScenarioOptions) -> Metrics {
     }
     simulation.run_for(load.compute_duration_ms().saturating_sub(simulation.world.now_ms()));
     check_recovery(&mut simulation);
+    let metrics = &mut simulation.world.metrics;
+    if let Some(period_ms) = measured_period_ms {
+        let uploads = metrics.timed_latencies_ms.iter().filter(|(start_ms, _)| period_ms.contains(start_ms));
+        let mut latencies_ms = Vec::from_iter(uploads.map(|(_, latency_ms)| *latency_ms));
+        for (name, percent) in [("fault_receipt_p50_s", 50), ("fault_receipt_p99_s", 99), ("fault_receipt_max_s", 100)]
+        {
+            metrics.set_figure(name, compute_percentile_s(&mut latencies_ms, percent));
+        }
+    }
+    let charged_count = simulation.world.final_state.list_operators().filter(|it| it.freeze.end_ms > 0).count();
+    simulation.world.metrics.set_figure("charged_operators", charged_count as f64);
     simulation.into_metrics()
+}
+
+/// Fails `fraction` of the operators, and at least that fraction of the holders of the active volumes.
+fn fail_operators(world: &mut World, condition: Condition, fraction: f64) {
+    let (state, operator_count) = (world.final_state.clone(), world.config.operator_count);
+    let volumes = state.list_upload_volumes().into_iter().filter(|it| it.role == VolumeRole::Active && !it.is_bulk);
+    let holder_ids = volumes.filter_map(|it| state.get_volume(it.volume_id)).flat_map(Volume::holder_ids);
+    let active_indices = Vec::from_iter(holder_ids.map(|id| world.get_operator_index(&id)));
+    let (active, others): (Vec<_>, Vec<_>) = (0..operator_count).partition(|index| active_indices.contains(index));
+    let [active_count, count] = [active.len(), operator_count].map(|total| (total as f64 * fraction).ceil() as usize);
+    for (rank, index) in active.into_iter().take(active_count).chain(others).take(count).enumerate() {
+        match condition {
+            Condition::Killed => world.stop_node(index),
+            Condition::Frozen => world.pause_node(index),
+            _ if rank % 2 == 0 => world.nodes[index].machine.link_mbit_s = 10,
+            _ => world.nodes[index].machine.millicores /= 5,
+        }
+    }
 }
 
 /// Reports the figures of an overload of `duration_ms` with the prefix `overload_`, and leaves the metrics to what follows.

@@ -120,6 +120,9 @@ pub struct ScenarioOptions {
     /// The attacker's share of the weight, above 0 and below 1
     #[arg(long, value_parser = parse_share)]
     pub attacker_weight: Option<f64>,
+    /// The share of the operators that fail in the scenario `latency` [default: 0.1]
+    #[arg(long, value_parser = parse_share)]
+    pub fault_fraction: Option<f64>,
     /// What the members of `dishonest-holders` do, in equal groups [default: all]
     #[arg(long, value_delimiter = ',')]
     pub strategies: Vec<HolderStrategy>,

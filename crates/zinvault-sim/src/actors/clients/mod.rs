@@ -7,7 +7,7 @@ mod gateways;
 mod load;
 mod transfers;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rand::Rng;
@@ -250,6 +250,7 @@ impl Clients {
                 let arrival = self.arrivals[index as usize];
                 let latency_ms = Some(world.now_ms() - arrival.time_ms).filter(|_| !arrival.is_commit);
                 world.metrics.receipt_latencies_ms.extend(latency_ms);
+                world.metrics.timed_latencies_ms.extend(latency_ms.map(|latency_ms| (arrival.time_ms, latency_ms)));
                 world.metrics.last_filer_latencies_ms.extend(latency_ms.filter(|_| arrival.is_last_filer));
                 self.commits.handle_receipt(world, arrival);
                 return self.remove_upload(world, index);
@@ -272,9 +273,12 @@ impl Clients {
                 let depth_count = if *is_recorded { usize::MAX } else { 1 };
                 let mut blocks = view.recent_blocks.iter().rev().take(depth_count);
                 let last_depth = blocks.position(|block| block.state().has_recent_deal(&upload.deal_id));
-                if last_depth > Some(1) {
-                    let step = upload.machine.handle_release(self.gateways.get_context(upload.gateway_index));
-                    return self.request_after_block(world, index, Task::Step(step));
+                let context = self.gateways.get_context(upload.gateway_index);
+                if last_depth > Some(0) || last_depth.is_none() && upload.machine.has_void_batch(context) {
+                    let step = upload.machine.handle_release(context);
+                    self.enter_phase(index, Phase::Querying);
+                    let delay_ms = self.draw_announcement_delay_ms(world);
+                    return self.schedule_task(world, delay_ms, index, Task::Step(step));
                 }
                 let is_on_chain = last_depth.is_some();
                 if std::mem::replace(is_recorded, is_on_chain) != is_on_chain {
@@ -297,15 +301,40 @@ impl Clients {
     /// Performs `task` after a node has announced its block, and the client has made one request.
     fn request_after_block(&mut self, world: &mut World, index: UploadIndex, task: Task) {
         self.enter_phase(index, Phase::Querying);
-        let announcement_ms = (self.follower.update_ms + draw_client_delay_ms(world)).saturating_sub(world.now_ms());
-        let delay_ms = announcement_ms + 2 * draw_client_delay_ms(world);
+        let delay_ms = self.draw_announcement_delay_ms(world) + 2 * draw_client_delay_ms(world);
         self.schedule_task(world, delay_ms, index, task);
+    }
+
+    fn draw_announcement_delay_ms(&self, world: &mut World) -> u64 {
+        (self.follower.update_ms + draw_client_delay_ms(world)).saturating_sub(world.now_ms())
+    }
+
+    /// Tells the clients that have uploads of the releases in the blocks above `known_height`.
+    fn announce_releases(&mut self, world: &mut World, known_height: Height) {
+        let blocks = self.follower.view.iter().flat_map(|view| &view.recent_blocks);
+        let releases =
+            Vec::from_iter(blocks.filter(|it| it.header().height > known_height).flat_map(|block| {
+                block.applied.list_releases().map(|(volume_id, _)| (volume_id, block.header().height))
+            }));
+        if releases.is_empty() {
+            return;
+        }
+        for gateway_index in BTreeSet::from_iter(self.uploads.values().map(|upload| upload.gateway_index)) {
+            let context = self.gateways.get_context(gateway_index);
+            releases.iter().for_each(|&(volume_id, height)| context.record_release(volume_id, height));
+        }
+        let sending = self.uploads.iter().filter(|(_, upload)| matches!(upload.phase, Phase::Sending(_)));
+        for index in Vec::from_iter(sending.map(|(index, _)| *index)) {
+            let delay_ms = self.draw_announcement_delay_ms(world);
+            self.schedule_task(world, delay_ms, index, Task::PassTimeout);
+        }
     }
 
     fn update_view(&mut self, world: &mut World) {
         self.gateways.now_ms = world.now_ms();
         if self.follower.update_view(world) {
-            self.gateways.chain = self.follower.get_position();
+            let known_height = std::mem::replace(&mut self.gateways.chain, self.follower.get_position()).tip_height;
+            self.announce_releases(world, known_height);
             self.gateways.order = self.follower.view.as_ref().map(|view| (&view.tip.state).into()).unwrap_or_default();
             Vec::from_iter(self.uploads.keys().copied()).into_iter().for_each(|index| self.follow_chain(world, index));
         }
