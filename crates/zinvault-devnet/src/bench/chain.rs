@@ -32,6 +32,19 @@ struct BlockSummary {
     ticket: Option<TicketSummary>,
     #[serde(default)]
     batch_count: u64,
+    records: Vec<RecordSummary>,
+}
+
+#[derive(Deserialize, PartialEq)]
+#[serde(tag = "type", rename_all = "snake_case")]
+enum RecordSummary {
+    VolumeClosed,
+    DealsReleased,
+    StandbyChanged {
+        status: String,
+    },
+    #[serde(other)]
+    Other,
 }
 
 #[derive(Deserialize)]
@@ -45,6 +58,11 @@ pub struct BlockContents {
     batches_per_second: f64,
     /// The share of the blocks that an upload ticket won. Refresh tickets won the others.
     upload_ticket_share: f64,
+    /// For any cause.
+    closed_volumes: usize,
+    /// Those that released deals.
+    released_volumes: usize,
+    standby_lapses: usize,
 }
 
 /// The extent of the comparison. A disagreement is a violation.
@@ -74,7 +92,11 @@ impl ChainSummary {
         let duration = period.end.saturating_sub(period.start.max(self.pruned_offset));
         let batch_count: u64 = blocks().map(|block| block.batch_count).sum();
         let upload_count = blocks().flat_map(|block| &block.ticket).filter(|ticket| ticket.kind == "upload").count();
+        let count_records = |kind| blocks().flat_map(|block| &block.records).filter(|record| **record == kind).count();
         BlockContents {
+            closed_volumes: count_records(RecordSummary::VolumeClosed),
+            released_volumes: count_records(RecordSummary::DealsReleased),
+            standby_lapses: count_records(RecordSummary::StandbyChanged { status: "lapsed".to_owned() }),
             batches_per_second: round_figure(batch_count as f64 / duration.as_secs_f64().max(1.0)),
             upload_ticket_share: round_figure(upload_count as f64 / blocks().count().max(1) as f64),
         }
