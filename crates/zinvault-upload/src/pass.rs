@@ -162,6 +162,11 @@ impl SendPass {
         self.is_already_recorded
     }
 
+    /// Returns whether the next request may use an old order, since the news of releases has kept that current.
+    pub fn accepts_old_order(&self, context: &Context) -> bool {
+        context.now_ms < self.release_lag_end_ms && self.attempts.failed_targets.is_empty()
+    }
+
     /// Returns the deal to sign and send.
     pub fn deal(&self) -> &Deal {
         &self.deal

@@ -226,7 +226,10 @@ impl Sender {
         let (mut requests, mut probes) = (FuturesUnordered::new(), FuturesUnordered::new());
         let mut release_signal = self.release_signal.subscribe();
         while !pass.is_finished() {
-            if requests.is_empty() && self.is_order_older(MAX_ORDER_AGE_MS) {
+            if requests.is_empty()
+                && self.is_order_older(MAX_ORDER_AGE_MS)
+                && !pass.accepts_old_order(&self.lock_context())
+            {
                 self.refresh_order().await;
             }
             let actions: Vec<_> = std::iter::from_fn(|| pass.poll_action(&mut self.lock_context())).collect();

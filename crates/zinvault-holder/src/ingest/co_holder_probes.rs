@@ -129,7 +129,7 @@ impl CoHolderProbes {
     /// Returns whether `peer` is silent or slow while this operator, most of the others and the chain are not.
     fn has_failed(&self, context: &mut Context, peer: &ProbedPeer) -> bool {
         let extra_ms = self.common_delay_ms.saturating_mul(COMMON_DELAY_FACTOR);
-        if peer.is_slow && peer.slow_ms >= FAILING_SLOW_MS.saturating_add(extra_ms) {
+        if peer.has_slow_answers && peer.slow_ms >= FAILING_SLOW_MS.saturating_add(extra_ms) {
             return true;
         }
         let Some(start_ms) = peer.find_silence_start_ms().filter(|_| self.has_spare_operators) else { return false };
@@ -213,8 +213,9 @@ impl CoHolderProbes {
             let delay_ms = others.swap_remove(index);
             let excess_ms = delay_ms.saturating_sub(context.parameters().delay_bound_ms.saturating_mul(2));
             let is_at_fault = is_outlier(excess_ms.max(peer.sync_ms.unwrap_or(0)), others.clone());
+            let has_slow_answers = is_outlier(peer.answer_delay_ms, others.clone());
             peer.is_slow = self.can_avoid_slow_holders && !peer.is_silent(context) && is_outlier(delay_ms, others);
-            peer.is_at_fault = peer.is_slow && is_at_fault;
+            (peer.is_at_fault, peer.has_slow_answers) = (peer.is_slow && is_at_fault, peer.is_slow && has_slow_answers);
             peer.slow_ms = match peer.is_slow {
                 true => peer.slow_ms.saturating_add(elapsed_ms).min(MIN_REPORT_MS),
                 false => peer.slow_ms.saturating_sub(elapsed_ms.div_ceil(RECOVERY_DIVISOR)),

@@ -77,6 +77,8 @@ pub(super) struct ProbedPeer {
     /// The lengths of volumes that the other two holders have recorded and it has not, each with the time since when.
     pub owed_records: BTreeMap<(VolumeId, u64), u64>,
     pub is_slow: bool,
+    /// Whether its answers alone show that. Late seal records may only show that it has more work than the others.
+    pub has_slow_answers: bool,
     /// The time for which it has been slow, less the recovery.
     pub slow_ms: u64,
     /// Whether its disk is slow, or its delay exceeds a round trip on the longest permitted link. An overload or a
