@@ -408,7 +408,9 @@ impl SendPass {
                     let oldest = self.transfers.remove(0);
                     self.cancel_request(context, &oldest, "the request timed out");
                 }
-                if self.attempts.failed_targets.is_empty() && !(self.must_ask || may_refuse || self.attempts.is_migrated) {
+                if self.attempts.failed_targets.is_empty()
+                    && !(self.must_ask || may_refuse || self.attempts.is_migrated)
+                {
                     self.cold_spare_id =
                         context.router.select_cold_spare(now_ms, &context.parameters, &self.deal, target);
                 }

@@ -271,16 +271,9 @@ impl Upload {
             (false, None) => PassCause::FirstSend,
         };
         if let Some(expiry_tick) = self.live_expiry_tick.filter(|_| self.failure.is_some()) {
-            return SendPass::new(
-                context,
-                Deal { expiry_tick, ..self.deal },
-                self.flow_id,
-                cause,
-                self.was_stalled,
-            );
+            return SendPass::new(context, Deal { expiry_tick, ..self.deal }, self.flow_id, cause, self.was_stalled);
         }
-        let mut pass =
-            SendPass::new(context, Deal { expiry_tick, ..self.deal }, self.flow_id, cause, self.was_stalled);
+        let mut pass = SendPass::new(context, Deal { expiry_tick, ..self.deal }, self.flow_id, cause, self.was_stalled);
         if context.chain.finalized_tick.saturating_add(lifetime / 2) > expiry_tick {
             pass.abort_with(UploadError::Unavailable(format!("the upload has been queued since tick {lookup_tick}")));
         }

@@ -10,6 +10,7 @@ use zinvault_ledger::upload_order::VolumeRole;
 use zinvault_ledger::volume::Volume;
 
 use super::IngestAction;
+use super::late_volumes::LateVolumes;
 use super::probed_peer::{
     HolderCondition, MIN_REPORT_MS, PROBE_INTERVAL_MS, ProbeResult, ProbedPeer, SILENCE_MARGIN_MS, get_probe_timeout_ms,
 };
@@ -25,22 +26,28 @@ const SLOWNESS_FACTOR: u64 = 3;
 const MIN_SLOW_MS: u64 = 500;
 /// It counts as failed after this long.
 const FAILING_SLOW_MS: u64 = 1_000;
+/// No more slow time is counted, so a margin for overload beyond this prevents reports of slowness.
+const MAX_SLOW_MS: u64 = 3_500;
 /// Time in which a co-holder is not slow cancels this fraction as much time in which it was.
 const RECOVERY_DIVISOR: u64 = 8;
 /// A sealer counts as failed later by this multiple of the delay that most operators have recently had.
 const COMMON_DELAY_FACTOR: u64 = 8;
 /// A common delay of up to this much is normal.
 const NOISE_MS: u64 = 100;
-/// That delay is forgotten with this time constant.
+/// The common delay while many volumes are late with their deals.
+const LATE_NETWORK_DELAY_MS: u64 = 500;
+/// The common delay is forgotten with this time constant.
 const COMMON_DELAY_DECAY_MS: u64 = 4_000;
+/// A shorter partition leaves the connections open.
+const MIN_PARTITION_MS: u64 = 7_500;
 /// With fewer assignable operators, new volumes would get the slow one again.
 pub(super) const MIN_OPERATOR_COUNT: usize = REPLICA_COUNT + 3;
 
 /// The probed operators that are to be reported.
 #[derive(Default)]
 pub(super) struct Findings {
-    /// Those that count once the other holders agree.
-    pub failed_ids: Vec<OperatorId>,
+    /// Those that count once the other holders agree, each with a volume whose sealer it may be.
+    pub failed_sealers: Vec<(VolumeId, OperatorId)>,
     /// Those that this holder reports alone.
     pub certain_ids: Vec<OperatorId>,
 }
@@ -48,14 +55,21 @@ pub(super) struct Findings {
 #[derive(Default)]
 pub(super) struct CoHolderProbes {
     peers: BTreeMap<OperatorId, ProbedPeer>,
-    /// The volumes whose sealers those are.
-    pub volume_ids: BTreeSet<VolumeId>,
-    /// The tip for which those and the two flags below were computed.
+    /// The volumes whose sealers those are, and whether each is a bulk volume, whose files may take long.
+    pub volumes: BTreeMap<VolumeId, bool>,
+    late_volumes: LateVolumes,
+    /// What the last tip has shown, until it is reported.
+    late_sealers: Vec<(VolumeId, OperatorId)>,
+    /// The tip for which those and the flags below were computed.
     tip_height: Height,
     /// The last final height, and since when.
     finality: (Height, u64),
+    /// When a stall of finality may next make this holder forget what the probes have shown.
+    next_restart_ms: u64,
     has_spare_operators: bool,
     can_avoid_slow_holders: bool,
+    /// Whether about half as many volumes as are open have been lost recently. That bounds the releases of an overload.
+    has_many_charged_operators: bool,
     /// The recent peak of the delay that this operator or most probed ones have. It shows a general overload.
     common_delay_ms: u64,
     /// The last time at which an open volume had unsaved deals.
@@ -85,14 +99,24 @@ impl CoHolderProbes {
         self.peers.get_mut(operator_id).into_iter().for_each(|peer| peer.handle_result(context, result));
     }
 
+    /// Takes each unanswered offer's volume and co-holder, and the time from which the answer is owed.
+    pub fn set_owed_offers(&mut self, offers: impl Iterator<Item = (VolumeId, OperatorId, u64)>) {
+        self.peers.values_mut().for_each(|peer| peer.owed_offer_ms = None);
+        for (_, operator_id, start_ms) in offers.filter(|(id, ..)| self.volumes.get(id) == Some(&false)) {
+            if let Some(peer) = self.peers.get_mut(&operator_id) {
+                peer.owed_offer_ms = Some(peer.owed_offer_ms.map_or(start_ms, |other_ms| other_ms.min(start_ms)));
+            }
+        }
+    }
+
     /// Sends the probes that are due.
     pub fn advance(&mut self, context: &mut Context) -> Findings {
         if !context.view.is_synced() {
-            (self.peers, self.volume_ids, self.tip_height) = Default::default();
+            (self.peers, self.volumes, self.tip_height) = Default::default();
             return Findings::default();
         }
         if self.finality.0 != context.view.finalized.block.height {
-            self.finality = (context.view.finalized.block.height, context.now_ms);
+            self.handle_final_block(context);
         }
         if std::mem::replace(&mut self.tip_height, context.tip().height()) != context.tip().height() {
             self.handle_tip(context);
@@ -116,9 +140,19 @@ impl CoHolderProbes {
         }
         let mut findings = Findings::default();
         for (operator_id, peer) in &self.peers {
-            findings.failed_ids.extend(self.has_failed(context, peer).then_some(operator_id));
-            findings.certain_ids.extend(peer.deserves_sole_report(context).then_some(operator_id));
+            let is_slow_for = |duration_ms: u64| {
+                peer.slow_ms >= duration_ms.saturating_add(peer.overload_margin_ms) && self.may_report_slowness(context)
+            };
+            let is_certain = peer.is_certainly_silent(context)
+                || peer.is_at_fault && is_slow_for(MIN_REPORT_MS)
+                || peer.has_late_offer && is_slow_for(FAILING_SLOW_MS);
+            let is_slow = peer.has_slow_answers && is_slow_for(FAILING_SLOW_MS);
+            findings.certain_ids.extend(is_certain.then_some(operator_id));
+            if is_slow || self.is_silent_alone(context, peer) {
+                findings.failed_sealers.extend(self.volumes.keys().map(|volume_id| (*volume_id, *operator_id)));
+            }
         }
+        findings.failed_sealers.append(&mut self.late_sealers);
         findings
     }
 
@@ -126,19 +160,33 @@ impl CoHolderProbes {
         self.last_assessment_ms.saturating_add(1).next_multiple_of(PROBE_INTERVAL_MS)
     }
 
-    /// Returns whether `peer` is silent or slow while this operator, most of the others and the chain are not.
-    fn has_failed(&self, context: &mut Context, peer: &ProbedPeer) -> bool {
-        let extra_ms = self.common_delay_ms.saturating_mul(COMMON_DELAY_FACTOR);
-        if peer.has_slow_answers && peer.slow_ms >= FAILING_SLOW_MS.saturating_add(extra_ms) {
-            return true;
+    fn handle_final_block(&mut self, context: &Context) {
+        let (_, previous_ms) =
+            std::mem::replace(&mut self.finality, (context.view.finalized.block.height, context.now_ms));
+        let has_stalled = context.now_ms.saturating_sub(previous_ms) > MIN_PARTITION_MS && !self.peers.is_empty();
+        // After a partition, votes arrive before all connections are back. Finality that is always slow explains no silence.
+        if has_stalled && self.next_restart_ms <= context.now_ms {
+            self.next_restart_ms = context.add_delay(MIN_PARTITION_MS.saturating_mul(ACTIVITY_UNITS));
+            self.peers.iter_mut().for_each(|(id, peer)| *peer = ProbedPeer::new(context, id));
         }
+    }
+
+    /// Returns whether `peer` is silent while this operator, enough of the others and the chain are not.
+    fn is_silent_alone(&self, context: &mut Context, peer: &ProbedPeer) -> bool {
         let Some(start_ms) = peer.find_silence_start_ms().filter(|_| self.has_spare_operators) else { return false };
         // What was in flight when a partition began has arrived by then.
         let evidence_ms = start_ms.saturating_sub(SILENCE_MARGIN_MS / 2);
         let answering_count = self.peers.values().filter(|other| other.last_answer_ms >= evidence_ms).count();
-        context.is_due(start_ms.saturating_add(extra_ms))
+        context.is_due(start_ms.saturating_add(peer.overload_margin_ms))
             && self.finality.1 >= evidence_ms
             && answering_count >= (self.peers.len() / 3).max(1)
+    }
+
+    /// While no block becomes final, the tips of honest operators differ.
+    fn may_report_slowness(&self, context: &Context) -> bool {
+        self.can_avoid_slow_holders
+            && !self.has_many_charged_operators
+            && context.now_ms.saturating_sub(self.finality.1) < FAILING_SLOW_MS
     }
 
     fn handle_tip(&mut self, context: &Context) {
@@ -159,9 +207,10 @@ impl CoHolderProbes {
             let may_grow = volume.can_append(1, state.min_child_tick(), state.parameters());
             has_reports && !volume.is_open() && (may_grow || volume.has_waiting_receipts())
         };
-        let closing = self.volume_ids.iter().filter_map(|id| state.get_volume(*id)).filter(is_closing);
+        let closing = self.volumes.keys().filter_map(|id| state.get_volume(*id)).filter(is_closing);
         let volumes = Vec::from_iter(state.list_open_volumes().chain(closing).filter(|_| is_active).filter(is_watched));
-        self.volume_ids = volumes.iter().map(|volume| volume.id).collect();
+        let is_bulk = |id: VolumeId| self.volumes.get(&id).copied().unwrap_or_else(|| state.is_bulk_volume(id));
+        self.volumes = volumes.iter().map(|volume| (volume.id, is_bulk(volume.id))).collect();
         let list_probed_ids = |volume: &&Volume| {
             let count = if has_reports && is_holder(volume) { usize::MAX } else { REPLICA_COUNT };
             Vec::from_iter(volume.list_sealer_ids().take(count))
@@ -179,11 +228,21 @@ impl CoHolderProbes {
         let assignable_count = state.list_operators().filter(|it| it.is_assignable()).take(MIN_OPERATOR_COUNT).count();
         self.has_spare_operators = assignable_count == MIN_OPERATOR_COUNT;
         self.can_avoid_slow_holders = self.has_spare_operators && skipped_count <= order.len() / 2;
+        let charged = state.list_operators().filter(|it| it.freeze.count_slots(state.ledger_time_ms()) > 0);
+        self.has_many_charged_operators = charged.count() >= order.len().min(state.list_operators().count() / 2);
+        if self.late_volumes.handle_tip(state) {
+            self.common_delay_ms = self.common_delay_ms.max(LATE_NETWORK_DELAY_MS);
+        }
         peer_ids.into_iter().for_each(|id| _ = self.peers.entry(id).or_insert_with(|| ProbedPeer::new(context, &id)));
         // The time for a bulk file depends on the holder's sealing rate, which may differ.
-        let is_ordinary = |volume: &&Volume| order.iter().any(|it| it.volume_id == volume.id && !it.is_bulk);
+        let is_ordinary = |volume: &&Volume| self.volumes.get(&volume.id) == Some(&false);
+        let may_report = self.may_report_slowness(context) && self.common_delay_ms < LATE_NETWORK_DELAY_MS / 2;
         let mut owed_records = BTreeMap::<_, BTreeSet<_>>::new();
         for volume in volumes.into_iter().filter(is_ordinary) {
+            if may_report {
+                let late_id = self.late_volumes.find_late_sealer(state, volume).filter(|id| *id != own_id);
+                self.late_sealers.extend(late_id.map(|sealer_id| (volume.id, sealer_id)));
+            }
             let mut holders =
                 Vec::from_iter(volume.holders().iter().map(|it| (it.version.sealed_chunk_count, it.operator_id)));
             holders.sort_unstable();
@@ -211,13 +270,18 @@ impl CoHolderProbes {
         for (index, peer) in self.peers.values_mut().enumerate() {
             let mut others = delays_ms.clone();
             let delay_ms = others.swap_remove(index);
-            let excess_ms = delay_ms.saturating_sub(context.parameters().delay_bound_ms.saturating_mul(2));
+            let excess_ms = peer.answer_delay_ms.saturating_sub(context.parameters().delay_bound_ms.saturating_mul(2));
             let is_at_fault = is_outlier(excess_ms.max(peer.sync_ms.unwrap_or(0)), others.clone());
             let has_slow_answers = is_outlier(peer.answer_delay_ms, others.clone());
+            let has_late_offer = is_outlier(peer.compute_offer_delay_ms(context), others.clone());
+            if !peer.is_silent(context) {
+                peer.overload_margin_ms = self.common_delay_ms.saturating_mul(COMMON_DELAY_FACTOR);
+            }
             peer.is_slow = self.can_avoid_slow_holders && !peer.is_silent(context) && is_outlier(delay_ms, others);
             (peer.is_at_fault, peer.has_slow_answers) = (peer.is_slow && is_at_fault, peer.is_slow && has_slow_answers);
+            peer.has_late_offer = peer.is_slow && has_late_offer;
             peer.slow_ms = match peer.is_slow {
-                true => peer.slow_ms.saturating_add(elapsed_ms).min(MIN_REPORT_MS),
+                true => peer.slow_ms.saturating_add(elapsed_ms).min(MAX_SLOW_MS),
                 false => peer.slow_ms.saturating_sub(elapsed_ms.div_ceil(RECOVERY_DIVISOR)),
             };
         }

@@ -89,16 +89,19 @@ impl CoHolders {
 
     /// Probes the other sealers, and reports those that are silent or slow to the ledger.
     pub fn advance(&mut self, context: &mut Context, outbox: &mut Outbox) {
-        let Findings { failed_ids, certain_ids } = self.probes.advance(context);
-        self.report_failed_sealers(context, outbox, &failed_ids);
+        let Findings { failed_sealers, certain_ids } = self.probes.advance(context);
+        for (volume_id, sealer_id) in failed_sealers.into_iter().filter(|_| context.tip().rules().releases_on_reports) {
+            if let Some(volume) = context.tip().get_volume(volume_id) {
+                self.report_failed_sealer(context, outbox, volume, sealer_id);
+            }
+        }
         self.slow_disk.advance(context, &self.probes);
         if std::mem::replace(&mut context.is_withdrawn, self.slow_disk.is_withdrawn()) != context.is_withdrawn {
             report_disk_status(context, outbox);
         }
         let state = context.tip();
         for holder_id in certain_ids.into_iter().chain(std::mem::take(&mut self.unreported_ids)) {
-            let closing =
-                self.probes.volume_ids.iter().filter_map(|id| state.get_volume(*id)).filter(|it| !it.is_open());
+            let closing = self.probes.volumes.keys().filter_map(|id| state.get_volume(*id)).filter(|it| !it.is_open());
             for volume in state.list_open_volumes().chain(closing.filter(|it| it.takes_failure_reports())) {
                 if [context.operator_id, holder_id].iter().all(|id| volume.holder_ids().contains(id))
                     && !volume.silence_reports.contains(&(context.operator_id, holder_id))
@@ -115,28 +118,18 @@ impl CoHolders {
         }
     }
 
-    fn report_failed_sealers(&mut self, context: &Context, outbox: &mut Outbox, failed_ids: &[OperatorId]) {
-        let state = context.tip();
-        if failed_ids.is_empty() || !state.rules().releases_on_reports {
-            return;
-        }
-        let (timestamp_ms, lifetime_ms) = (state.timestamp_ms(), state.parameters().get_failure_report_lifetime_ms());
+    fn report_failed_sealer(&mut self, context: &Context, outbox: &mut Outbox, volume: &Volume, sealer_id: OperatorId) {
+        let (timestamp_ms, volume_id) = (context.tip().timestamp_ms(), volume.id);
         self.report_expiries_ms.retain(|_, expiry_ms| timestamp_ms < *expiry_ms);
-        let volumes = self.probes.volume_ids.iter().filter_map(|id| state.get_volume(*id));
-        for volume in volumes.filter(|it| it.takes_failure_reports() && it.holder_ids().contains(&context.operator_id))
+        if volume.takes_failure_reports()
+            && volume.holder_ids().contains(&context.operator_id)
+            && volume.list_sealer_ids().any(|id| id == sealer_id)
+            && let Entry::Vacant(entry) = self.report_expiries_ms.entry((volume_id, sealer_id))
         {
-            for sealer_id in volume.list_sealer_ids().filter(|id| failed_ids.contains(id)) {
-                if let Entry::Vacant(entry) = self.report_expiries_ms.entry((volume.id, sealer_id)) {
-                    entry.insert(timestamp_ms.saturating_add(lifetime_ms));
-                    outbox.push_record(OperatorAction::ReportFailedSealer {
-                        volume_id: volume.id,
-                        sealer_id,
-                        timestamp_ms,
-                    });
-                    let fault = self.probes.find_fault(context, &sealer_id);
-                    tracing::info!(volume_id = volume.id, %sealer_id, fault, "reporting a failed sealer");
-                }
-            }
+            entry.insert(timestamp_ms.saturating_add(context.parameters().get_failure_report_lifetime_ms()));
+            outbox.push_record(OperatorAction::ReportFailedSealer { volume_id, sealer_id, timestamp_ms });
+            let fault = self.probes.find_fault(context, &sealer_id).unwrap_or("late");
+            tracing::info!(volume_id, %sealer_id, fault, "reporting a failed sealer");
         }
     }
 

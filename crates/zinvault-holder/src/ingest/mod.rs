@@ -7,6 +7,7 @@
 mod co_holder_probes;
 mod co_holders;
 mod early_copies;
+mod late_volumes;
 mod probed_peer;
 mod relay;
 mod replication;

@@ -76,14 +76,20 @@ pub(super) struct ProbedPeer {
     pub sync_ms: Option<u64>,
     /// The lengths of volumes that the other two holders have recorded and it has not, each with the time since when.
     pub owed_records: BTreeMap<(VolumeId, u64), u64>,
+    /// Since when it has owed the acknowledgement of a filing.
+    pub owed_offer_ms: Option<u64>,
+    /// How much later than usual it counts as failed. It is fixed when a silence begins, which may cause a delay itself.
+    pub overload_margin_ms: u64,
     pub is_slow: bool,
     /// Whether its answers alone show that. Late seal records may only show that it has more work than the others.
     pub has_slow_answers: bool,
     /// The time for which it has been slow, less the recovery.
     pub slow_ms: u64,
-    /// Whether its disk is slow, or its delay exceeds a round trip on the longest permitted link. An overload or a
-    /// longer link delays an honest operator by less, so that causes refusals and no report by one holder alone.
+    /// Whether its disk is slow, or its answers are later than a round trip on the longest permitted link. An overload
+    /// or a longer link delays an honest operator by less, so that causes no report by one holder alone.
     pub is_at_fault: bool,
+    /// Whether an offer alone shows that it is slow. Only the entry holder can see that.
+    pub has_late_offer: bool,
 }
 
 impl ProbedPeer {
@@ -144,7 +150,12 @@ impl ProbedPeer {
         let wait_ms = self.unanswered.map(|first| measure_excess(first.time_ms));
         let lag_ms = self.owed_records.values().min().map(|&start_ms| measure_excess(start_ms));
         let lag_ms = lag_ms.map(|lag_ms| lag_ms.saturating_sub(get_tolerated_lag_ms(context)));
-        self.answer_delay_ms.max(wait_ms.max(lag_ms).unwrap_or(0))
+        self.answer_delay_ms.max(wait_ms.max(lag_ms).unwrap_or(0)).max(self.compute_offer_delay_ms(context))
+    }
+
+    pub fn compute_offer_delay_ms(&self, context: &Context) -> u64 {
+        let Some(((least_ms, _), start_ms)) = self.round_trip_ms.zip(self.owed_offer_ms) else { return 0 };
+        context.now_ms.saturating_sub(start_ms).saturating_sub(least_ms).saturating_sub(get_tolerated_lag_ms(context))
     }
 
     /// Finds the time from which it counts as silent, unless it answers.
@@ -161,11 +172,9 @@ impl ProbedPeer {
         self.find_silence_start_ms().is_some_and(|start_ms| start_ms <= context.now_ms)
     }
 
-    /// Returns whether the fault is so clear that this holder reports it without the agreement of another.
-    pub fn deserves_sole_report(&self, context: &Context) -> bool {
-        let Some(first) = self.unanswered.filter(|_| self.is_silent(context)) else {
-            return self.is_at_fault && self.slow_ms >= MIN_REPORT_MS;
-        };
+    /// Returns whether it has been silent for so long that this holder reports it without the agreement of another.
+    pub fn is_certainly_silent(&self, context: &Context) -> bool {
+        let Some(first) = self.unanswered.filter(|_| self.is_silent(context)) else { return false };
         let max_round_trip_ms = context.parameters().delay_bound_ms.saturating_mul(2).saturating_add(SILENCE_MARGIN_MS);
         let delay_ms = self.round_trip_ms.map_or(get_probe_timeout_ms(context), |(_, smoothed_ms)| {
             smoothed_ms.saturating_mul(2).saturating_add(SILENCE_MARGIN_MS).saturating_mul(2)

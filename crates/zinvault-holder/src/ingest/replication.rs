@@ -7,12 +7,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use zinvault_ledger::batch::Batch;
-use zinvault_ledger::ids::VolumeId;
+use zinvault_ledger::ids::{OperatorId, VolumeId};
 use zinvault_ledger::records::{Acknowledgement, DealBatch, KeyedDeal};
 use zinvault_ledger::state::State;
 use zinvault_seal::Hash;
 use zinvault_wire::{ErrorCode, RetryScope, VolumeRateLimiter, WireError};
 
+use super::late_volumes::compute_allowance_ms;
 use super::volume_selection::{get_writable_volume, list_co_holders};
 use super::{
     CoHolder, DealOffer, Ingest, IngestAction, IngestEvent, MAX_OFFERED_DEALS, OfferId, OfferRefusal, UploadId,
@@ -43,6 +44,8 @@ struct Group {
     upload_ids: Vec<UploadId>,
     offer: Arc<DealOffer>,
     start_ms: u64,
+    /// When the co-holders should have the bytes.
+    arrival_ms: u64,
     is_streamed: bool,
     is_staged: bool,
     presealed_root: Option<Hash>,
@@ -70,6 +73,13 @@ pub(super) struct Replications {
 }
 
 impl Replications {
+    /// Lists the unanswered offers of small files: the volume, the co-holder, and when the bytes should have arrived.
+    fn list_owed_offers(&self) -> impl Iterator<Item = (VolumeId, OperatorId, u64)> {
+        self.groups.values().filter(|group| !group.is_streamed).flat_map(|group| {
+            group.unanswered.iter().map(|co_holder| (group.offer.volume_id, co_holder.id, group.arrival_ms))
+        })
+    }
+
     /// Counts a small file against the volume's rate limit, unless that is reached or a holder is behind.
     pub fn admit_file(&mut self, context: &Context, volume_id: VolumeId, size: u64) -> Result<(), WireError> {
         let (now_ms, interval_ms) = (context.now_ms, context.tip().pace().round_trip_ms);
@@ -140,6 +150,7 @@ impl Ingest<'_> {
 
     pub(crate) fn advance(&mut self, outbox: &mut Outbox) {
         self.state.reservations.update_for_tip(self.context);
+        self.state.co_holders.probes.set_owed_offers(self.state.replications.list_owed_offers());
         self.state.co_holders.advance(self.context, outbox);
         self.fail_offers_to_silent_holders();
         let (now_ms, mut due_ids) = (self.context.now_ms, Vec::new());
@@ -188,6 +199,7 @@ impl Ingest<'_> {
     fn start_group(&mut self, volume_id: VolumeId, uploads: Vec<(UploadId, KeyedDeal)>, is_streamed: bool) {
         let (upload_ids, deals): (Vec<_>, Vec<_>) = uploads.into_iter().unzip();
         let min_size = deals.iter().map(|keyed| keyed.deal.size).min().unwrap_or(0);
+        let byte_count = deals.iter().map(|keyed| keyed.deal.size).fold(0, u64::saturating_add);
         let co_holders = match get_writable_volume(self.context, volume_id, min_size) {
             Ok(volume) => list_co_holders(self.context, volume),
             Err(error) => return self.refuse_uploads(upload_ids, error),
@@ -204,6 +216,7 @@ impl Ingest<'_> {
             upload_ids,
             offer,
             start_ms: self.context.now_ms,
+            arrival_ms: self.context.add_delay(compute_allowance_ms(byte_count)),
             is_streamed,
             is_staged: is_streamed,
             presealed_root: None,

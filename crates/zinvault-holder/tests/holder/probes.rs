@@ -196,7 +196,7 @@ fn nobody_is_reported_during_a_partition_or_after_a_pause_of_the_own_process() {
     fixture.assert_unaffected();
 
     fixture.co_holder = FROZEN;
-    fixture.run_for(500);
+    fixture.run_for(250);
     fixture.entry.now_ms += 10_000;
     (0..8).for_each(|_| fixture.viewed.run_block(Vec::new()));
     fixture.entry.holder.handle_view(fixture.entry.now_ms, 0, fixture.viewed.build_view());

@@ -24,24 +24,31 @@ impl State {
     }
 }
 
-impl Transition<'_> {
-    /// Charges for each record and attestation that the oldest unsaved deal lacks.
-    pub(crate) fn penalize_stall(&mut self, volume: &Volume) {
-        let end_chunk = volume.appends.first().map_or(0, |oldest| oldest.prefix.chunk_count);
+impl Volume {
+    /// Lists a sealer once for each record or attestation that the oldest unsaved deal lacks and that may be its fault.
+    pub fn list_stalling_ids(&self) -> Vec<OperatorId> {
+        let end_chunk = self.appends.first().map_or(0, |oldest| oldest.prefix.chunk_count);
         let mut blamed_ids = Vec::new();
-        for holder in volume.holders().iter().filter(|holder| holder.attested_chunk_count() < end_chunk) {
+        for holder in self.holders().iter().filter(|holder| holder.attested_chunk_count() < end_chunk) {
             match holder.unattested().first() {
                 Some(record) => {
-                    let attester_ids = volume.list_missing_attesters(holder, &record.version);
+                    let attester_ids = self.list_missing_attesters(holder, &record.version);
                     blamed_ids.extend(attester_ids.into_iter().flat_map(|id| [id, holder.operator_id]));
                 }
                 None => blamed_ids.push(holder.operator_id),
             }
         }
-        if blamed_ids.is_empty() && volume.count_standby_chunks() < end_chunk {
-            blamed_ids.extend(volume.list_current_standbys().map(|standby| standby.operator_id));
+        if blamed_ids.is_empty() && self.count_standby_chunks() < end_chunk {
+            blamed_ids.extend(self.list_current_standbys().map(|standby| standby.operator_id));
         }
-        self.charge_for_lost_volume(volume, &blamed_ids);
+        blamed_ids
+    }
+}
+
+impl Transition<'_> {
+    /// Charges for each record and attestation that the oldest unsaved deal lacks.
+    pub(crate) fn penalize_stall(&mut self, volume: &Volume) {
+        self.charge_for_lost_volume(volume, &volume.list_stalling_ids());
     }
 
     /// Closes the volume once `silence_report_count` other holders have reported that `holder_id` acknowledges no uploads.
