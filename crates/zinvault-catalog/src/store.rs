@@ -166,7 +166,7 @@ impl CatalogStore for NetworkStore {
         min_sequence: u32,
     ) -> Result<DealEntry, ClientError> {
         let request = UploadRequest { min_sequence, ..UploadRequest::from_bytes(account.clone(), bytes) };
-        Ok(*self.get_client()?.save_deal(&request).await?.entry())
+        Ok(*self.get_client()?.save_catalog_file(request).await?.entry())
     }
 
     fn compute_price(&self, size: u64) -> Credits {

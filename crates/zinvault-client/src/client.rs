@@ -33,6 +33,7 @@ pub struct Client {
     pub(crate) tracker: Arc<Tracker>,
     pub(crate) reads: ReadState,
     pub(crate) log_sources: LogSources,
+    pub(crate) capacity_survey: crate::upload::archive_room::CapacitySurvey,
     pub(crate) deal_history: OnceLock<Box<dyn DealHistory>>,
     pub(crate) handle: Weak<Client>,
     pub(crate) data_directory: Option<PathBuf>,
@@ -66,6 +67,7 @@ impl Client {
             Self {
                 known_deals: KnownDeals::default(),
                 log_sources: LogSources::default(),
+                capacity_survey: Default::default(),
                 deal_history: OnceLock::new(),
                 handle: client.clone(),
                 data_directory,

@@ -20,7 +20,7 @@ pub(crate) struct Account {
 }
 
 impl Account {
-    /// Refuses an upload that the account provably cannot pay for. Returns `true` if only the account's earlier deal
+    /// Refuses an upload that the account provably cannot pay for, or that the archive has no room for. Returns `true` if only the account's earlier deal
     /// for the file prevents that.
     pub async fn check_balance(
         &self,
@@ -29,7 +29,7 @@ impl Account {
         name_price: u64,
     ) -> Result<bool, WireError> {
         let price = client.network().compute_price(digest.size).saturating_add(name_price);
-        let Err(refusal) = client.check_price(&self.key, price).await else { return Ok(false) };
+        let Err(refusal) = client.check_new_file(&self.key, digest.size, price).await else { return Ok(false) };
         // A file that the account has stored before costs nothing.
         match tokio::time::timeout(QUOTE_TIMEOUT, Box::pin(client.quote_price(self.key.id, digest))).await {
             Ok(Ok(1..)) => Err(refusal),

@@ -85,6 +85,8 @@ pub enum DealError {
     InvalidCatalogEntry,
     #[error("the catalog log of account {account_id} has {MAX_LOG_LOCATIONS} locations, and waits for a commit")]
     CatalogLogFull { account_id: AccountId },
+    #[error(transparent)]
+    ArchiveFull(#[from] crate::state::ArchiveFull),
 }
 
 /// Whether a batch that does not apply to one state may apply to another.
@@ -235,6 +237,7 @@ impl DealError {
             | Self::NotAcknowledged => true,
             Self::ExpiryTooFar { .. }
             | Self::CatalogLogFull { .. }
+            | Self::ArchiveFull(_)
             | Self::UnknownAccount { .. }
             | Self::WrongKey { .. }
             | Self::InsufficientBalance { .. } => false,

@@ -165,6 +165,7 @@ define_layouts! {
             deposit_count, transfers, supply, producer_pool, lost_operator_ids
         }
         lacks {
+            max_archive_bytes: None,
             deferred_work: Default::default(),
             withholdings: Default::default(),
             queue_cursors: Default::default(),
@@ -177,6 +178,7 @@ define_layouts! {
         }
         version4 adds { expiry_lag_ms }
         version5 adds {
+            max_archive_bytes,
             deferred_work,
             moves,
             queue_growth,
@@ -225,6 +227,8 @@ define_layouts! {
             demand_close_height, stalled_repair_count
         }
         lacks {
+            rate_test: None,
+            tested_sealing_rate: None,
             suspension_ms: 0,
             disruption_refill_ms: 0,
             long_term_estimate: Default::default(),
@@ -233,6 +237,8 @@ define_layouts! {
         }
         version4 adds { long_term_estimate }
         version5 adds {
+            rate_test,
+            tested_sealing_rate,
             suspension_ms,
             declaration, placement,
         }
@@ -389,6 +395,7 @@ define_unchanged! {
     crate::saved::RecordedSeal,
     crate::proposal::Proposal,
     crate::state::Clock,
+    crate::transition::RateTest,
     crate::state::DeferredWork,
     crate::pace::LinkDelays,
     crate::upload_order::QueueGrowth,

@@ -225,6 +225,12 @@ pub struct Operator {
     pub demand_close_height: Height,
     /// Rises with each repair that the operator stalls, falls with each that it finishes, and halves at each audit.
     pub stalled_repair_count: u32,
+    /// The bytes a second of the operator's last conclusive rate test since it declared its rate.
+    #[borsh(skip)]
+    pub tested_sealing_rate: Option<u64>,
+    #[borsh(skip)]
+    #[serde(skip)]
+    pub(crate) rate_test: Option<crate::transition::RateTest>,
     /// The ledger time at which the operator's budget for false alarms of a failure is full again.
     pub disruption_refill_ms: u64,
     #[borsh(skip)]
@@ -286,6 +292,8 @@ impl Operator {
             demand_refill_ms: 0,
             demand_close_height: 0,
             stalled_repair_count: 0,
+            tested_sealing_rate: None,
+            rate_test: None,
             disruption_refill_ms: 0,
             declaration: Declaration::default(),
             placement: Placement::default(),

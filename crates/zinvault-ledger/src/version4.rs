@@ -15,6 +15,7 @@ impl State {
         state.globals.deferred_work.unresponsive_ids = Arc::new(self.list_unresponsive_holder_ids().collect());
         state.migrate_upload_ticket_limit();
         state.rebuild_derived_data();
+        state.update_archive_limit();
         state
     }
 

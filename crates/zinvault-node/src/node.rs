@@ -97,7 +97,7 @@ impl Node {
         });
         crate::query::start_cleanup(context);
         restored_chain.start(context)?;
-        let router = services::start_services(context)?;
+        let router = crate::http::add_archive_room_header(services::start_services(context)?, context.clone());
         context.spawn_service("http", serve_http(listener, router, network_id, context.config.devnet.clone()));
         let (p2p_address, operator_id) = (context.network.listen_address(), operator_id.map(tracing::field::display));
         tracing::info!(%network_id, operator_id, %http_address, %p2p_address, "node started");

@@ -313,6 +313,7 @@ impl SendPass {
             ErrorCode::InsufficientBalance
             | ErrorCode::BadSignature
             | ErrorCode::DigestMismatch
+            | ErrorCode::ArchiveFull
             | ErrorCode::FileTooLarge => self.count_deal_refusal(context, target, UploadError::Refused(refusal)),
             _ => self.record_failure(context, target),
         }

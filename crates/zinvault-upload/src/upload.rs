@@ -280,6 +280,11 @@ impl Upload {
         pass
     }
 
+    /// Returns the deal that the next pass sends, without its expiry.
+    pub fn deal(&self) -> &Deal {
+        &self.deal
+    }
+
     /// Takes the finished `pass`. Returns the next step, and whether three holders have acknowledged the deal.
     pub fn finish_pass(&mut self, context: &mut Context, pass: SendPass) -> (Step, bool) {
         let expiry_tick = pass.deal().expiry_tick;

@@ -34,6 +34,8 @@ pub enum ErrorCode {
     UploadFailed,
     /// The file is above the network's size limit.
     FileTooLarge,
+    /// The archive holds all that its operators can repair in time, and takes no new files.
+    ArchiveFull,
     /// A queue or an account's share of it is full.
     Busy,
     /// An order on the ledger forbids serving the file.
@@ -64,6 +66,7 @@ impl ErrorCode {
             Self::UploadFailed => StatusCode::GONE,
             Self::Withheld => StatusCode::UNAVAILABLE_FOR_LEGAL_REASONS,
             Self::FileTooLarge => StatusCode::PAYLOAD_TOO_LARGE,
+            Self::ArchiveFull => StatusCode::INSUFFICIENT_STORAGE,
             Self::Busy => StatusCode::TOO_MANY_REQUESTS,
             Self::Syncing | Self::NoWritableVolume | Self::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
         }

@@ -10,6 +10,9 @@ pub const STATUS_PATH: &str = "/v1/status";
 /// The response header with the node's network id, from which a client recognizes a wrong genesis file.
 pub const NETWORK_HEADER: &str = "zinvault-network";
 
+/// The response header with the bytes of new files that the archive takes, if that is less than the largest file. A hint.
+pub const ARCHIVE_ROOM_HEADER: &str = "zinvault-archive-room";
+
 /// The fields at [`STATUS_PATH`] that clients read. A hint.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeReport {

@@ -105,6 +105,8 @@ pub(crate) struct Node {
     health: Mutex<NodeHealth>,
     /// How far the `Date` of its last response was ahead of the local clock.
     pub clock_offset_ms: Mutex<Option<i64>>,
+    /// The [`wire::ARCHIVE_ROOM_HEADER`] of its last response, or `u64::MAX` if that had none.
+    pub archive_room_bytes: Mutex<Option<u64>>,
 }
 
 impl Node {
@@ -123,6 +125,7 @@ impl Node {
             early_upload_resume_time: Mutex::new(None),
             health: Mutex::default(),
             clock_offset_ms: Mutex::default(),
+            archive_room_bytes: Mutex::default(),
         })
     }
 
@@ -290,6 +293,8 @@ impl Node {
         })?;
         let header = response.headers().get(wire::NETWORK_HEADER);
         header.and_then(|value| value.to_str().ok()?.parse().ok()).map_or(Ok(()), |id| self.check_network_id(id))?;
+        let room = response.headers().get(wire::ARCHIVE_ROOM_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
+        *self.archive_room_bytes.lock() = Some(room.unwrap_or(u64::MAX));
         let date = response.headers().get(header::DATE).and_then(|value| value.to_str().ok());
         if let Some(time) =
             date.and_then(|it| httpdate::parse_http_date(it).ok()?.duration_since(std::time::UNIX_EPOCH).ok())

@@ -1,5 +1,6 @@
 //! Performs the steps of one [`Upload`]: its look-ups, its transfers, its wait for blocks and its receipt.
 
+pub(crate) mod archive_room;
 mod content;
 mod early_lookup;
 mod early_transfer;
@@ -280,10 +281,11 @@ impl Driver<'_> {
         let is_first_send = !std::mem::replace(&mut self.has_checked_funds, true);
         let funds = match is_first_send {
             true => {
-                Box::pin(
-                    self.client.check_price(&self.request.account, self.request.compute_price(self.client.network())),
-                )
-                .await
+                let (account, price) = (&self.request.account, self.request.compute_price(self.client.network()));
+                match self.upload.deal() {
+                    Deal { sequence: 0, size, .. } => Box::pin(self.client.check_new_file(account, *size, price)).await,
+                    _ => Box::pin(self.client.check_price(account, price)).await,
+                }
             }
             false => Ok(()),
         };

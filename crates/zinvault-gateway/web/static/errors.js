@@ -26,6 +26,10 @@ const EXPLANATIONS = {
     "It may be this same file, and it may not have finished. Look the name up in “My files”. To keep two different files, remove this one and choose it again under another name.",
   ],
   file_too_large: ["This file is too large for the archive.", "Split it into smaller files, and store those."],
+  archive_full: [
+    "The archive is full, and takes no new files.",
+    "Nothing was charged, and stored files are safe. It needs more operators, so tell your administrator.",
+  ],
   busy: ["The gateway is busy.", "Try again in a minute."],
   unavailable: ["The archive does not answer right now.", "Try again in a few minutes."],
   paused: [

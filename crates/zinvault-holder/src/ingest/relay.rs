@@ -38,7 +38,10 @@ impl Ingest<'_> {
                     attempts.busy_targets.push(target);
                 }
                 // These may be true of this deal alone, so they do not count against the entry holder.
-                ErrorCode::InsufficientBalance | ErrorCode::BadExpiry | ErrorCode::BadSignature => {
+                ErrorCode::InsufficientBalance
+                | ErrorCode::ArchiveFull
+                | ErrorCode::BadExpiry
+                | ErrorCode::BadSignature => {
                     attempts.failed_targets.push(target);
                 }
                 _ => {

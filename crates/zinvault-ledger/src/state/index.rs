@@ -47,7 +47,7 @@ pub(crate) struct VolumeIndex {
     pub(crate) open: OrdSet<VolumeId>,
     /// The volumes with something to seal, repair or answer.
     pub(crate) busy: OrdSet<VolumeId>,
-    /// The saved bytes of the volumes with clients' files.
+    /// The recorded bytes of the volumes with clients' files.
     pub(super) client_bytes: u64,
     /// The volumes with a suspended holder.
     short_count: u64,
@@ -108,7 +108,7 @@ impl VolumeIndex {
         self.storage_margin += compute_margin(new) - compute_margin(old);
         let [old_bytes, new_bytes] = change.map(|volume| {
             let client_volume = volume.filter(|volume| !volume.is_shard() && !volume.is_founding());
-            client_volume.map_or(0, |volume| volume.saved_prefix.chunk_count * CHUNK_BYTES)
+            client_volume.map_or(0, |volume| volume.prefix.chunk_count * CHUNK_BYTES)
         });
         self.client_bytes = self.client_bytes + new_bytes - old_bytes;
         if let Some(protection) = old.and_then(Volume::find_protection) {

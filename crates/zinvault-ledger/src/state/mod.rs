@@ -38,7 +38,7 @@ use self::merkle_map::MerkleMap;
 pub use self::merkle_map::{MapKey, MapValue};
 use self::recent_ids::RecentIds;
 pub(crate) use self::recent_ids::{DISPUTED_TIME_MS, NewIds};
-pub use self::repair_capacity::{REPAIR_TARGET_SECONDS, RepairCapacity};
+pub use self::repair_capacity::{ArchiveFull, REPAIR_TARGET_SECONDS, RepairCapacity};
 pub use self::replica_set::AssignedCopy;
 use self::replica_set::ReplicaSet;
 pub use self::snapshot_delta::SnapshotDelta;
@@ -113,6 +113,9 @@ pub(crate) struct Globals {
     pub(crate) lost_operator_ids: Vec<OperatorId>,
     #[borsh(skip)]
     pub(crate) deferred_work: DeferredWork,
+    /// [`RepairCapacity::max_stored_bytes`] as of the tick's first block, if the rules enforce it.
+    #[borsh(skip)]
+    pub(crate) max_archive_bytes: Option<u64>,
     /// See [`State::get_expiry_time_ms`].
     #[borsh(skip)]
     pub(crate) expiry_lag_ms: u64,
@@ -381,6 +384,7 @@ impl State {
         ensure!(expiry_tick <= max_expiry_tick, DealError::ExpiryTooFar { expiry_tick, max_expiry_tick });
         let account = self.get_account(&account_id).ok_or(DealError::UnknownAccount { account_id })?;
         account.catalog_log.check_deal(deal, self.parameters())?;
+        self.check_archive_limit(deal)?;
         let (balance, price) = (account.balance, self.parameters().compute_deal_price(deal));
         ensure!(price <= balance, DealError::InsufficientBalance { balance, price });
         Ok((price, account))

@@ -1,10 +1,12 @@
 //! How long the operators would take to repair the loss of a tenth of them, and how much more they could repair in time.
 //!
-//! It is an estimate from declared sealing rates. No rule depends on it.
+//! From protocol version 5 on, the ledger refuses new files beyond that. See `journal/repair-capacity.md`.
 
 use serde::{Deserialize, Serialize};
 
 use super::State;
+use crate::deal::Deal;
+use crate::error::ensure;
 use crate::ids::REPLICA_COUNT;
 use crate::transition::find_weighted_median;
 
@@ -13,21 +15,51 @@ pub const REPAIR_TARGET_SECONDS: u64 = 900;
 /// The part of a repair in which nothing is sealed: noticing the loss, and recording and attesting the last copies.
 const FIXED_REPAIR_SECONDS: u64 = 70;
 const WARNING_PERCENT: u128 = 80;
+/// Refusals leave a remainder, so an archive with at most this fraction of room counts as full.
+const FULL_ROOM_DIVISOR: u64 = 100;
 /// Sealing rates are compared as the rate of this much capacity.
 const REFERENCE_CAPACITY_BYTES: u128 = 1 << 40;
+
+/// The refusal of a new file.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the archive is full: it has {stored_bytes} bytes, its operators can repair {max_stored_bytes} within 15 minutes of \
+     a failure, and the file has {size}; until it gains operators or sealing rate, it takes only renewals and catalog writes"
+)]
+pub struct ArchiveFull {
+    pub size: u64,
+    pub stored_bytes: u64,
+    pub max_stored_bytes: u64,
+}
+
+fn check_room(size: u64, stored_bytes: u64, max_stored_bytes: u64) -> Result<(), ArchiveFull> {
+    ensure!(
+        stored_bytes.saturating_add(size) <= max_stored_bytes,
+        ArchiveFull { size, stored_bytes, max_stored_bytes }
+    );
+    Ok(())
+}
 
 /// The result of [`State::estimate_repair_capacity`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RepairCapacity {
     /// The time from the loss of a tenth of the operators until every file has three copies again.
     pub repair_seconds: u64,
-    /// The saved bytes of clients, counted once.
+    /// The recorded bytes of clients, counted once.
     pub stored_bytes: u64,
     /// The most `stored_bytes` for which `repair_seconds` is within [`REPAIR_TARGET_SECONDS`].
     pub max_stored_bytes: u64,
+    /// Whether new files beyond `max_stored_bytes` are refused.
+    #[serde(default)]
+    pub is_enforced: bool,
 }
 
 impl RepairCapacity {
+    /// Checks that the archive takes a new file of `size` bytes.
+    pub fn check_new_file(&self, size: u64) -> Result<(), ArchiveFull> {
+        if self.is_enforced { check_room(size, self.stored_bytes, self.max_stored_bytes) } else { Ok(()) }
+    }
+
     /// Returns the bytes that clients can add within the target.
     pub fn get_room_bytes(&self) -> u64 {
         self.max_stored_bytes.saturating_sub(self.stored_bytes)
@@ -35,6 +67,12 @@ impl RepairCapacity {
 
     /// Describes an archive that is near or beyond `max_stored_bytes`.
     pub fn find_warning(&self) -> Option<&'static str> {
+        if self.is_enforced && self.get_room_bytes() <= self.max_stored_bytes / FULL_ROOM_DIVISOR {
+            return Some(
+                "the archive is full, and refuses new files that its operators could not repair in 15 minutes; add \
+                 operators or sealing rate",
+            );
+        }
         if self.stored_bytes > self.max_stored_bytes {
             return Some(
                 "the archive is larger than its operators can repair in 15 minutes; add operators or sealing rate",
@@ -47,15 +85,31 @@ impl RepairCapacity {
 }
 
 impl State {
+    pub(crate) fn update_archive_limit(&mut self) {
+        let capacity = self.rules().limits_archive_size.then(|| self.estimate_repair_capacity()).flatten();
+        self.globals.max_archive_bytes = capacity.map(|capacity| capacity.max_stored_bytes);
+    }
+
+    /// Returns the bytes of new files that the tip's child takes, if there is a limit.
+    pub fn get_archive_room_bytes(&self) -> Option<u64> {
+        Some(self.globals.max_archive_bytes?.saturating_sub(self.index.client_bytes))
+    }
+
+    /// Only an account's first deal for a file is a new file. Renewals and catalog writes have a higher `sequence`.
+    pub(super) fn check_archive_limit(&self, deal: &Deal) -> Result<(), ArchiveFull> {
+        let limit = self.globals.max_archive_bytes.filter(|_| deal.sequence == 0);
+        limit.map_or(Ok(()), |max_stored_bytes| check_room(deal.size, self.index.client_bytes, max_stored_bytes))
+    }
+
     /// Returns `None` while the loss would leave too few operators for three copies.
     ///
-    /// All capacity counts with the median sealing rate for each byte of capacity, so the declarations of less than half
+    /// All capacity counts with the median sealing rate for each byte of capacity, so the declarations and tests of under half
     /// of the capacity cannot move the result beyond the rates of the others.
     pub fn estimate_repair_capacity(&self) -> Option<RepairCapacity> {
         let saturate = |value: u128| u64::try_from(value).unwrap_or(u64::MAX);
         let operators = self.list_operators().filter(|it| it.is_assignable() && it.active_capacity_bytes > 0);
         let rates = Vec::from_iter(operators.map(|operator| {
-            let rate = u128::from(operator.profile.sealing_rate) * REFERENCE_CAPACITY_BYTES;
+            let rate = u128::from(operator.get_counted_sealing_rate()) * REFERENCE_CAPACITY_BYTES;
             (saturate(rate / u128::from(operator.active_capacity_bytes)), operator.active_capacity_bytes)
         }));
         let lost_count = rates.len().div_ceil(10);
@@ -72,6 +126,7 @@ impl State {
                 u128::from(FIXED_REPAIR_SECONDS) + u128::from(stored_bytes).div_ceil(stored_bytes_per_second),
             ),
             stored_bytes,
+            is_enforced: self.rules().limits_archive_size,
             max_stored_bytes: saturate(
                 stored_bytes_per_second * u128::from(REPAIR_TARGET_SECONDS - FIXED_REPAIR_SECONDS),
             ),
@@ -99,7 +154,8 @@ mod tests {
         assert_eq!([fast, near, slow].map(|capacity| capacity.repair_seconds), [426, 782, 1_137]);
         assert_eq!((fast.stored_bytes, fast.get_room_bytes() >> 30, slow.get_room_bytes()), (1_000 << 30, 1_334, 0));
         assert_eq!(fast.find_warning(), None);
-        assert!(near.find_warning().unwrap().contains("near") && slow.find_warning().unwrap().contains("larger"));
+        assert!(near.find_warning().unwrap().contains("near") && slow.find_warning().unwrap().contains("full"));
+        assert!(RepairCapacity { is_enforced: false, ..slow }.find_warning().unwrap().contains("larger"));
     }
 
     #[test]

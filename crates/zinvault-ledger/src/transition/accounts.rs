@@ -159,6 +159,9 @@ impl Transition<'_> {
         let operator = self.get_operator_mut(operator_id);
         operator.bond += added_bond;
         operator.active_capacity_bytes = operator.active_capacity_bytes.min(profile.capacity_bytes);
+        if profile.sealing_rate != operator.profile.sealing_rate {
+            (operator.tested_sealing_rate, operator.rate_test) = (None, None);
+        }
         operator.profile.clone_from(profile);
         Ok(())
     }

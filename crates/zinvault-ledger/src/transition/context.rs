@@ -124,6 +124,9 @@ impl<'a> Transition<'a> {
         self.assign_copies(short_volume_ids);
         self.advance_operators();
         self.prepare_next_epoch();
+        if self.is_tick_start() {
+            self.state.update_archive_limit();
+        }
         self.expire_challenges();
         self.state.update_pace();
         self.state.globals.challenge_seed = ticket.compute_challenge_seed(&header);

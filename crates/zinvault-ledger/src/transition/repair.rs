@@ -25,9 +25,15 @@ impl Transition<'_> {
         let (has_source, is_first_attempt) = (volume.has_repair_source(), volume.count_stalled_repairers() == 0);
         for index in REPLICA_COUNT..volume.replicas.len() {
             let is_finished = volume.is_repair_finished(&volume.replicas[index]);
+            let Replica { seal_deadline_ms, fault, .. } = volume.replicas[index];
+            let is_new_finish =
+                is_finished && (seal_deadline_ms.is_some() || fault == Some(SuspensionReason::MissedSeal));
+            if is_new_finish || has_source && seal_deadline_ms.is_some_and(|deadline_ms| deadline_ms <= self.now_ms()) {
+                self.record_rate_sample(volume, index, is_finished);
+            }
             let repairer = &mut volume.replicas[index];
             if is_finished {
-                if repairer.seal_deadline_ms.is_some() || repairer.fault == Some(SuspensionReason::MissedSeal) {
+                if is_new_finish {
                     let count = &mut self.get_operator_mut(&repairer.operator_id).stalled_repair_count;
                     *count = count.saturating_sub(1);
                 }

@@ -168,6 +168,7 @@ impl Transition<'_> {
         window.used_bytes += if volume.has_repair_source() { volume.count_window_bytes(parameters) } else { 0 };
         let duration_ms = multiply_divide(sealing_ms, SEALING_ALLOWANCE_PERCENT, 100)
             .saturating_add(parameters.deadline_ms / RECORDING_ALLOWANCE_DIVISOR);
+        self.prepare_rate_test(&volume, &candidate.id);
         self.add_repairer(&mut volume, candidate.id, duration_ms);
         self.state.put_volume(volume);
     }

@@ -2,6 +2,7 @@
 //!
 //! Most tests run their scenario under version 2 as well, which shows that the assertions can fail.
 
+mod archive_limit;
 mod capacity;
 mod disruptions;
 mod groups;

@@ -84,7 +84,10 @@ fn no_new_volume_shard_or_replacement_has_two_holders_of_one_owner() {
 #[test]
 fn an_owner_of_most_capacity_keeps_its_share_and_uploads_go_on() {
     for (operator_count, shared_count) in [(10, 8), (4, 4), (4, 3)] {
-        let mut network = start_archive(build_shared_genesis(build_parameters(), operator_count, shared_count), 600);
+        let mut genesis = build_shared_genesis(build_parameters(), operator_count, shared_count);
+        // At the default rate, four operators could not repair this archive in time, and would refuse the upload.
+        genesis.founders.iter_mut().for_each(|founder| founder.profile.sealing_rate = GIB / 4);
+        let mut network = start_archive(genesis, 600);
         let count_copies = |index| network.state().list_operator_copies(&derive_operator_id(index)).count();
         let (first_count, last_count) = (count_copies(0), count_copies(operator_count - 1));
         assert!(last_count * 100 <= first_count * 125, "the first has {first_count} copies, and the last {last_count}");

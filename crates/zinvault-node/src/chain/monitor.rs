@@ -79,10 +79,11 @@ pub(super) async fn report_progress(context: Arc<NodeContext>) -> anyhow::Result
 pub(super) async fn report_repair_capacity(context: Arc<NodeContext>) -> anyhow::Result<()> {
     let metrics = &context.metrics;
     let repair_time = metrics.register_gauge("repair_time_seconds", "Estimated time to repair the loss of a tenth");
-    let stored_bytes = metrics.register_gauge("archive_bytes", "Saved bytes of clients, counted once");
+    let stored_bytes = metrics.register_gauge("archive_bytes", "Recorded bytes of clients, counted once");
     let room_bytes = metrics.register_gauge("archive_room_bytes", "Further bytes that can be repaired in 15 minutes");
     let is_near_limit =
         metrics.register_gauge("archive_near_limit", "1 from 80% of what can be repaired in 15 minutes");
+    let is_full = metrics.register_gauge("archive_full", "1 if the ledger refuses a new file of one volume's size");
     let mut previous_warning = None;
     loop {
         let capacity = context.chain.get_view().finalized.state.estimate_repair_capacity();
@@ -92,6 +93,7 @@ pub(super) async fn report_repair_capacity(context: Arc<NodeContext>) -> anyhow:
         }
         let warning = capacity.and_then(|capacity| capacity.find_warning());
         is_near_limit.set(warning.is_some().into());
+        is_full.set(capacity.is_some_and(|it| it.check_new_file(context.parameters().volume_bytes).is_err()).into());
         if let Some((warning, capacity)) = warning.zip(capacity).filter(|_| warning != previous_warning) {
             tracing::warn!(capacity.repair_seconds, capacity.stored_bytes, capacity.max_stored_bytes, "{warning}");
         }

@@ -48,6 +48,16 @@ pub(crate) async fn serve_http(
     match server.serve_with_handshake(&listener, router, delay_socket).await {}
 }
 
+/// Makes all responses of `router` tell clients when the archive may refuse a file, so that they sign no deal for it.
+pub(crate) fn add_archive_room_header(router: Router, context: Arc<NodeContext>) -> Router {
+    router.layer(map_response(move |mut response: Response| {
+        let state = &context.chain.get_view().tip.state;
+        let room_bytes = state.get_archive_room_bytes().filter(|bytes| *bytes < state.parameters().max_file_bytes);
+        room_bytes.map(|bytes| response.headers_mut().insert(zinvault_wire::ARCHIVE_ROOM_HEADER, bytes.into()));
+        std::future::ready(response)
+    }))
+}
+
 /// Builds the routes for status, blocks, metrics and record submission, and the response to unknown paths.
 pub(crate) fn build_router(context: &Arc<NodeContext>) -> Router {
     let network_metrics = Arc::new(status::NetworkMetrics::register(&context.metrics));

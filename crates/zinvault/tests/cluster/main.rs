@@ -1,5 +1,6 @@
 //! Tests that drive the built program on real processes. Those marked `ignore` are the long runs.
 
+mod archive_limit;
 mod bad_input;
 mod catalog;
 mod chain;

@@ -95,6 +95,8 @@ fn to_s3_error(error: impl Into<WireError>) -> S3Error {
         ErrorCode::BadRequest => S3ErrorCode::InvalidRequest,
         ErrorCode::FileTooLarge => S3ErrorCode::EntityTooLarge,
         ErrorCode::InsufficientBalance | ErrorCode::BadSignature => S3ErrorCode::AccountProblem,
+        // Clients repeat `ServiceUnavailable`, which cannot help.
+        ErrorCode::ArchiveFull => S3ErrorCode::Custom("ArchiveFull".into()),
         ErrorCode::Busy => S3ErrorCode::SlowDown,
         // The catalog lists the object, so its key exists.
         ErrorCode::NotFound => S3ErrorCode::ServiceUnavailable,

@@ -316,6 +316,7 @@ fn list_fields(operator: &Operator) -> Vec<(&'static str, serde_json::Value)> {
         ("p2p_address", json!(operator.profile.p2p_address)),
         ("url", json!(operator.profile.url)),
         ("sealing_rate", json!(operator.profile.sealing_rate)),
+        ("tested_sealing_rate", json!(operator.tested_sealing_rate)),
         ("capacity_bytes", json!(operator.profile.capacity_bytes)),
         ("active_capacity_bytes", json!(operator.active_capacity_bytes)),
         ("sealed_bytes", json!(operator.usage.sealed_bytes)),

@@ -95,7 +95,7 @@ fn format_repair_capacity(capacity: RepairCapacity) -> String {
     let [stored_gb, room_gb] = [capacity.stored_bytes, capacity.get_room_bytes()].map(|bytes| bytes as f64 / 1e9);
     let warning = capacity.find_warning().map(|warning| format!("\nwarning    {warning}")).unwrap_or_default();
     format!(
-        "\nrepair     about {minutes} minutes after the loss of a tenth of the operators, at their declared rates\n\
+        "\nrepair     about {minutes} minutes after the loss of a tenth of the operators, at their tested or declared rates\n\
          room       {stored_gb:.1} GB stored; {room_gb:.1} GB more can be repaired in {target_minutes} minutes{warning}"
     )
 }

@@ -6,7 +6,7 @@ mod measurements;
 mod model;
 pub mod name_ids;
 mod recorder;
-mod s3_client;
+pub mod s3_client;
 
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
