@@ -136,6 +136,8 @@ define_rules! {
     pub(crate) scans_late_repairs: bool = false => false => true;
     /// Whether answered audits enter a [`crate::storage_estimate::LongTermEstimate`].
     pub(crate) has_long_term_estimates: bool = false => false => true;
+    /// Whether the proofs of a scheduled audit are divided among its volumes. Otherwise each has at least 11.
+    pub has_audit_budget: bool = false, version5 = true;
     /// Whether a copy with an overdue obligation gets further ones.
     pub(crate) audits_overdue_copies: bool = true => false;
 

@@ -3,11 +3,15 @@
 //! If a holder has `n` chunks of a range, and the `m`-th lowest of their keyed hashes is the fraction `u` of the hash
 //! space, then `(m - 1) / u` estimates `n` without bias, with a relative variance under `1 / (m - 2)`. An answer with
 //! other chunks only lowers the result. See `journal/storage-estimate.md`.
+//!
+//! That needs at least three hits. A range with few uses `2 - (length + 1) * u / m` instead, which has a mean of one for an
+//! intact range, a mean below the stored part otherwise, and a variance under `1 / m`. See `journal/audit-budget.md`.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
 use crate::parameters::{PARTS_PER_MILLION, multiply_divide};
+use crate::rules::Rules;
 
 /// Below this estimate, an operator's pay and weight fall.
 pub const MIN_STORED_PPM: u64 = 870_000;
@@ -15,6 +19,10 @@ pub const MIN_STORED_PPM: u64 = 870_000;
 const AUDIT_HIT_COUNT: u64 = 128;
 /// The hits that each range spends on making its own estimate unbiased.
 const EXTRA_HITS_PER_RANGE: u64 = 2;
+/// With an audit budget, a range with fewer hits than this uses the estimate for few hits.
+const MIN_UNBIASED_HIT_COUNT: u64 = 10;
+/// The hits of an audit of such ranges. Their estimate has a heavier lower tail, and so needs more than the other.
+const SPARSE_AUDIT_HIT_COUNT: u64 = 160;
 /// The time constant of the moving average, in audits.
 const AVERAGED_AUDIT_COUNT: u64 = 8;
 /// The limits and the time constants of the averages in [`LongTermEstimate`]. Each limit is about seven standard
@@ -25,24 +33,34 @@ const LONG_TERM_AUDIT_COUNTS: [u64; 2] = [256, 4_096];
 const MAX_RANGE_ESTIMATE_FACTOR: u64 = 16;
 
 /// Computes how many hits answer for `range_length` chunks, in an audit of `audited_chunk_count` chunks.
-pub fn compute_required_hit_count(range_length: u64, audited_chunk_count: u64) -> u64 {
-    let share = AUDIT_HIT_COUNT.saturating_mul(range_length).div_ceil(audited_chunk_count.max(range_length).max(1));
-    (share + EXTRA_HITS_PER_RANGE).min(range_length)
+pub fn compute_required_hit_count(range_length: u64, audited_chunk_count: u64, rules: &Rules) -> u64 {
+    let [share, sparse_share] = [AUDIT_HIT_COUNT, SPARSE_AUDIT_HIT_COUNT]
+        .map(|hit_count| hit_count.saturating_mul(range_length).div_ceil(audited_chunk_count.max(range_length).max(1)));
+    if is_sparse(sparse_share, rules) { sparse_share } else { share + EXTRA_HITS_PER_RANGE }.min(range_length)
+}
+
+fn is_sparse(hit_count: u64, rules: &Rules) -> bool {
+    rules.has_audit_budget && hit_count < MIN_UNBIASED_HIT_COUNT
 }
 
 /// Computes how many chunks of an intact range are under its threshold on average. Fewer than `required_hit_count` are
 /// with odds below 1e-11.
-pub fn compute_expected_hit_count(required_hit_count: u64) -> u64 {
-    required_hit_count * 3 / 2 + 40
+pub fn compute_expected_hit_count(required_hit_count: u64, rules: &Rules) -> u64 {
+    if is_sparse(required_hit_count, rules) { required_hit_count * 3 + 24 } else { required_hit_count * 3 / 2 + 40 }
 }
 
 /// Estimates the stored part of `range_length` chunks from `hit_count` hits, whose highest hash is `highest_hash`.
-pub fn estimate_range_ppm(range_length: u64, hit_count: u64, highest_hash: u64) -> u64 {
+/// The estimate for few hits may be negative.
+pub fn estimate_range_ppm(range_length: u64, hit_count: u64, highest_hash: u64, rules: &Rules) -> i64 {
     if hit_count >= range_length {
-        return PARTS_PER_MILLION;
+        return PARTS_PER_MILLION as i64;
+    }
+    if is_sparse(hit_count, rules) {
+        let expected_millionths = multiply_divide((range_length + 1) * PARTS_PER_MILLION, highest_hash, u64::MAX);
+        return 2 * PARTS_PER_MILLION as i64 - (expected_millionths / hit_count.max(1)) as i64;
     }
     let stored_millionths = multiply_divide(hit_count.saturating_sub(1) * PARTS_PER_MILLION, u64::MAX, highest_hash);
-    (stored_millionths / range_length).min(MAX_RANGE_ESTIMATE_FACTOR * PARTS_PER_MILLION)
+    (stored_millionths / range_length).min(MAX_RANGE_ESTIMATE_FACTOR * PARTS_PER_MILLION) as i64
 }
 
 /// An exponential moving average over an operator's audited ranges.
@@ -67,14 +85,15 @@ impl StorageEstimate {
     }
 
     /// Averages in one range of the latest audit. An unanswered range has a `range_ppm` of zero.
-    pub fn record_range(&mut self, range_length: u64, range_ppm: u64) {
+    pub fn record_range(&mut self, range_length: u64, range_ppm: i64) {
         self.stored_ppm -= self.weigh_range(range_length, self.stored_ppm);
         self.amend_range(range_length, range_ppm);
     }
 
     /// Adds a late answer for a range that was recorded as unanswered.
-    pub fn amend_range(&mut self, range_length: u64, range_ppm: u64) {
-        self.stored_ppm += self.weigh_range(range_length, range_ppm);
+    pub fn amend_range(&mut self, range_length: u64, range_ppm: i64) {
+        let change_ppm = range_ppm.signum() * self.weigh_range(range_length, range_ppm.unsigned_abs()) as i64;
+        self.stored_ppm = self.stored_ppm.saturating_add_signed(change_ppm);
     }
 
     /// A range of no known audit, such as one that version 1 opened, has no weight.
@@ -127,11 +146,12 @@ impl LongTermEstimate {
     }
 
     /// Averages in one answered range of an audit of `audited_chunk_count` chunks.
-    pub fn record_range(&mut self, range_length: u64, audited_chunk_count: u64, range_ppm: u64) {
+    pub fn record_range(&mut self, range_length: u64, audited_chunk_count: u64, range_ppm: i64) {
         let counted_length = range_length.min(audited_chunk_count);
         for (average_ppt, audit_count) in self.averages_ppt.iter_mut().zip(LONG_TERM_AUDIT_COUNTS) {
             let weigh_value = |ppt| multiply_divide(ppt, counted_length, audited_chunk_count * audit_count);
-            *average_ppt = *average_ppt - weigh_value(*average_ppt) + weigh_value(range_ppm * PARTS_PER_MILLION);
+            let change_ppt = range_ppm.signum() * weigh_value(range_ppm.unsigned_abs() * PARTS_PER_MILLION) as i64;
+            *average_ppt = (*average_ppt - weigh_value(*average_ppt)).saturating_add_signed(change_ppt);
         }
     }
 

@@ -8,6 +8,7 @@
 //! by default 250, and `ZINVAULT_AGED_TRACE` prints each block's times.
 //! The printed state roots are equal for all builds that follow the same rules.
 
+mod audits;
 mod workload;
 
 use std::fs::File;
@@ -114,17 +115,21 @@ fn measure_blocks(name: &str, workload: &mut Workload, max_duration_s: u64, is_f
     println!("    {:?}", workload.counts);
 }
 
+fn load_snapshot(genesis: &Genesis, path: &Path) -> State {
+    let header: Header = codec::decode(&std::fs::read(path.with_extension("header")).unwrap(), usize::MAX).unwrap();
+    State::read_snapshot(genesis, &header, &mut File::open(path).unwrap()).unwrap()
+}
+
 fn measure_state(volume_count: u64, path: &Path, failed_count: usize) {
     let mut network = ModelNetwork::new(build_aged_genesis(volume_count), 0);
-    let header: Header = codec::decode(&std::fs::read(path.with_extension("header")).unwrap(), usize::MAX).unwrap();
-    let (mut file, initial_mib) = (File::open(path).unwrap(), read_resident_mib());
-    let (state, load) = measure_cost(|| State::read_snapshot(&network.chain.genesis, &header, &mut file).unwrap());
+    let initial_mib = read_resident_mib();
+    let (state, load) = measure_cost(|| load_snapshot(&network.chain.genesis, path));
     let state_mib = read_resident_mib() - initial_mib;
     let (_, encoding) = measure_cost(|| state.write_snapshot(&mut BufWriter::new(std::io::sink())).unwrap());
     println!(
         "{volume_count} volumes: {state_mib} MiB of state; snapshot of {} MB, loaded in {:.0} ms ({:.0} ms of CPU), \
          encoded in {:.0} ms",
-        file.metadata().unwrap().len() / 1_000_000,
+        path.metadata().unwrap().len() / 1_000_000,
         load.wall_ms,
         load.cpu_ms,
         encoding.wall_ms
@@ -143,6 +148,12 @@ fn measure_state(volume_count: u64, path: &Path, failed_count: usize) {
     measure_blocks(&format!("{failed_count} operators fail"), &mut workload, MAX_FAILURE_SECONDS, is_repaired);
 }
 
+fn measure_audits(volume_count: u64, path: &Path) {
+    let mut network = ModelNetwork::new(build_aged_genesis(volume_count), 0);
+    network.chain.state = load_snapshot(&network.chain.genesis, path);
+    audits::print_audit_bytes(&network);
+}
+
 fn run_step(step: &[&str], path: &Path) {
     let status = Command::new(std::env::current_exe().unwrap()).args(step).arg(path).status().unwrap();
     assert!(status.success(), "step {step:?} ended with {status}");
@@ -152,6 +163,7 @@ fn main() {
     let arguments = Vec::from_iter(std::env::args().skip(1).filter(|argument| argument != "--bench"));
     let volume_counts = match Vec::from_iter(arguments.iter().map(String::as_str))[..] {
         ["generate", volume_count, path] => return generate_snapshot(volume_count.parse().unwrap(), path.as_ref()),
+        ["audits", volume_count, path] => return measure_audits(volume_count.parse().unwrap(), path.as_ref()),
         ["measure", volume_count, failed_count, path] => {
             return measure_state(volume_count.parse().unwrap(), path.as_ref(), failed_count.parse().unwrap());
         }
@@ -169,5 +181,6 @@ fn main() {
         for failed_count in ["60", "120"] {
             run_step(&["measure", volume_count, failed_count], &path);
         }
+        run_step(&["audits", volume_count], &path);
     }
 }

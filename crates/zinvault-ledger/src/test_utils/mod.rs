@@ -167,6 +167,13 @@ pub fn build_state_with_assigned_volumes(genesis: &Genesis, volume_count: usize,
     state
 }
 
+/// Lists the obligations that a scheduled audit of the operator would open at the tip of `state`.
+pub fn list_scheduled_obligations(state: &State, operator_id: OperatorId) -> Vec<crate::obligation::Obligation> {
+    let mut transition = crate::transition::Transition::new(state);
+    transition.open_scheduled_audit(&operator_id);
+    transition.state.list_obligations(&operator_id).map(|(_, obligation)| obligation.clone()).collect()
+}
+
 /// Replaces a volume of `state` without regard to the rules.
 pub fn replace_volume(state: &mut State, volume: crate::volume::Volume) {
     state.put_volume(volume);

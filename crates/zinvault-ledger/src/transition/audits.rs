@@ -20,16 +20,20 @@ use crate::withholding::{ConfirmedAnswer, Exemption};
 const SCHEDULED_DEADLINE_FACTOR: u64 = 2;
 /// The most copies that one scheduled audit covers.
 const MAX_COPIES_PER_AUDIT: usize = 256;
+/// With an audit budget, its volumes share the samples of this many. Spot checks draw hundreds of times as many.
+const SAMPLED_VOLUME_COUNT: u64 = 8;
 /// The samples of an audit of a whole replacement. One without a fifth of its chunks passes them with odds of 6e-7.
 const REPLACEMENT_SAMPLE_COUNT: u64 = 64;
 /// Such an audit has this fraction of the hits of a scheduled one.
 const REPLACEMENT_HIT_DIVISOR: u64 = 8;
+/// A range with withheld chunks has at least this fraction of the hits.
+const WITHHELD_HIT_DIVISOR: u64 = 16;
 
 /// The stored part of one answered range, for the short-term and for the long-term estimate.
 #[derive(Clone, Copy)]
 pub(crate) struct RangeEstimate {
-    bounded_ppm: u64,
-    unbiased_ppm: u64,
+    bounded_ppm: i64,
+    unbiased_ppm: i64,
 }
 
 impl Transition<'_> {
@@ -61,7 +65,11 @@ impl Transition<'_> {
             operator.storage_estimate.start_audit(audited_chunk_count);
             operator.stalled_repair_count /= 2;
         }
-        for (volume_id, positions) in ranges {
+        let max_sample_count = self.parameters.audit_sample_count;
+        let range_count = ranges.len() as u64;
+        let sampled_count = if self.state.rules().has_audit_budget { SAMPLED_VOLUME_COUNT } else { u64::MAX };
+        let count_samples_before = |index| max_sample_count * sampled_count.min(range_count) * index / range_count;
+        for (range_index, (volume_id, positions)) in (0..).zip(ranges) {
             let Ok(mut volume) = self.load_volume(volume_id) else { continue };
             let Ok(index) = volume.find_replica_index(operator_id) else { continue };
             let length = positions.end - positions.start;
@@ -69,9 +77,14 @@ impl Transition<'_> {
                 self.get_operator_mut(operator_id).storage_estimate.record_range(length, 0);
                 continue;
             }
-            let samples =
-                (0..self.parameters.audit_sample_count).map(|_| positions.start + random.draw_below(length)).collect();
-            let scan = self.build_scan(positions, audited_chunk_count);
+            let samples = (count_samples_before(range_index)..count_samples_before(range_index + 1))
+                .map(|_| positions.start + random.draw_below(length))
+                .collect();
+            // The bound on the estimate of withheld chunks would bias the estimate for few hits.
+            let has_withheld_chunks = self.state.rules().has_audit_budget
+                && !self.state.find_exemption(volume_id, positions.clone(), self.height()).is_empty();
+            let max_chunk_count = if has_withheld_chunks { length * WITHHELD_HIT_DIVISOR } else { u64::MAX };
+            let scan = self.build_scan(positions, audited_chunk_count.min(max_chunk_count));
             self.open_obligation(volume_id, &mut volume.replicas[index], samples, Some(scan), None);
             self.state.put_volume(volume);
         }
@@ -113,8 +126,8 @@ impl Transition<'_> {
         let (required_count, expected_count) = match self.parameters.version1 {
             Some(old) => (old.audit_required_hits.min(length), old.audit_expected_hits),
             None => {
-                let required_count = compute_required_hit_count(length, audited_chunk_count);
-                (required_count, compute_expected_hit_count(required_count))
+                let required_count = compute_required_hit_count(length, audited_chunk_count, self.state.rules());
+                (required_count, compute_expected_hit_count(required_count, self.state.rules()))
             }
         };
         Scan {
@@ -193,8 +206,8 @@ impl Transition<'_> {
         replica.pass_scan(&obligation);
         let complete_hash = confirmed.map(|confirmed| confirmed.confirmation.highest_hash);
         let range_estimate = obligation.scan.as_ref().map(|scan| RangeEstimate {
-            bounded_ppm: exemption.estimate_stored_ppm(scan, highest_hash, complete_hash),
-            unbiased_ppm: exemption.estimate_unbiased_ppm(scan, highest_hash, complete_hash),
+            bounded_ppm: exemption.estimate_stored_ppm(scan, highest_hash, complete_hash, self.state.rules()),
+            unbiased_ppm: exemption.estimate_unbiased_ppm(scan, highest_hash, complete_hash, self.state.rules()),
         });
         self.update_storage_estimate(replica, &obligation, range_estimate);
         let payment = match obligation.demander {

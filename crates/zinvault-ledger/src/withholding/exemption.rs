@@ -10,13 +10,14 @@ use crate::ids::{Height, VolumeId};
 use crate::obligation::{Obligation, Scan};
 use crate::parameters::{PARTS_PER_MILLION, multiply_divide};
 use crate::random::RandomStream;
+use crate::rules::Rules;
 use crate::state::State;
 use crate::storage_estimate::estimate_range_ppm;
 use crate::volume::Volume;
 
 /// Whatever custodians confirm, exempt chunks count at most this much. The estimate of a short range varies widely, so a
 /// bound of one million would bias that of an honest holder.
-const MAX_EXEMPT_PPM: u64 = 1_500_000;
+const MAX_EXEMPT_PPM: i64 = 1_500_000;
 
 /// Disjoint ranges of positions, in increasing order.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -78,22 +79,30 @@ impl Exemption {
     /// of the complete answer. The first bounds what a false confirmation of the second can gain.
     ///
     /// Without `complete_hash`, exempt chunks count as stored.
-    pub fn estimate_stored_ppm(&self, scan: &Scan, public_hash: u64, complete_hash: Option<u64>) -> u64 {
+    pub fn estimate_stored_ppm(&self, scan: &Scan, public_hash: u64, complete_hash: Option<u64>, rules: &Rules) -> i64 {
         let (chunk_count, public_count) = (scan.chunk_count(), self.count_public_chunks(scan));
-        let public_ppm = estimate_range_ppm(public_count, scan.required_hit_count.into(), public_hash);
-        let average_with = |exempt_ppm: u64| {
-            (public_count * public_ppm + (chunk_count - public_count) * exempt_ppm) / chunk_count.max(1)
+        let public_ppm = estimate_range_ppm(public_count, scan.required_hit_count.into(), public_hash, rules);
+        let average_with = |exempt_ppm: i64| {
+            (public_count as i64 * public_ppm + (chunk_count - public_count) as i64 * exempt_ppm)
+                / chunk_count.max(1) as i64
         };
-        complete_hash.map_or(average_with(PARTS_PER_MILLION), |hash| {
-            estimate_range_ppm(chunk_count, scan.required_hit_count.into(), hash).min(average_with(MAX_EXEMPT_PPM))
+        complete_hash.map_or(average_with(PARTS_PER_MILLION as i64), |hash| {
+            estimate_range_ppm(chunk_count, scan.required_hit_count.into(), hash, rules)
+                .min(average_with(MAX_EXEMPT_PPM))
         })
     }
 
     /// Like [`Self::estimate_stored_ppm`] without its bound, which lowers an honest holder's mean by several percent.
-    pub fn estimate_unbiased_ppm(&self, scan: &Scan, public_hash: u64, complete_hash: Option<u64>) -> u64 {
+    pub fn estimate_unbiased_ppm(
+        &self,
+        scan: &Scan,
+        public_hash: u64,
+        complete_hash: Option<u64>,
+        rules: &Rules,
+    ) -> i64 {
         match complete_hash {
-            Some(hash) => estimate_range_ppm(scan.chunk_count(), scan.required_hit_count.into(), hash),
-            None => self.estimate_stored_ppm(scan, public_hash, None),
+            Some(hash) => estimate_range_ppm(scan.chunk_count(), scan.required_hit_count.into(), hash, rules),
+            None => self.estimate_stored_ppm(scan, public_hash, None, rules),
         }
     }
 }
@@ -143,9 +152,9 @@ mod tests {
         let draw_estimate = |_| {
             let hashes = Vec::from_iter((0..200).map(|_| rng.random::<u64>()));
             let [public_hash, complete_hash] = [25, 0].map(|start| *hashes[start..].to_vec().select_nth_unstable(8).1);
-            exemption.estimate_unbiased_ppm(&scan, public_hash, Some(complete_hash))
+            exemption.estimate_unbiased_ppm(&scan, public_hash, Some(complete_hash), Rules::for_version(4))
         };
-        let mean_ppm = (0..40_000).map(draw_estimate).sum::<u64>() / 40_000;
+        let mean_ppm = (0..40_000).map(draw_estimate).sum::<i64>() / 40_000;
         assert!((990_000..1_010_000).contains(&mean_ppm), "{mean_ppm}");
     }
 }

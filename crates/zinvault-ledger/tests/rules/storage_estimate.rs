@@ -4,10 +4,12 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand_distr::{Beta, Distribution};
 use zinvault_ledger::ids::OperatorId;
+use zinvault_ledger::obligation::Obligation;
 use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::records::OperatorAction;
+use zinvault_ledger::rules::Rules;
 use zinvault_ledger::storage_estimate::{
-    LongTermEstimate, StorageEstimate, compute_required_hit_count, estimate_range_ppm,
+    LongTermEstimate, StorageEstimate, compute_expected_hit_count, compute_required_hit_count, estimate_range_ppm,
 };
 use zinvault_ledger::test_utils::*;
 
@@ -16,18 +18,22 @@ use crate::support::*;
 const AUDITS_PER_DAY: usize = 24;
 const FILE_CHUNK_COUNT: u64 = 1_000;
 
-/// The ranges of one audit: of an operator in a small network, of one with 200 full volumes, and of one with many
-/// small volumes.
-fn list_audit_shapes() -> [Vec<u64>; 3] {
-    [vec![2_000], [vec![1 << 20; 7], vec![600_000, 800_000]].concat(), vec![300; 200]]
+/// The ranges of one audit: of an operator in a small network, of one with 200 full volumes, of one with many
+/// small volumes, and of one with the fewest full volumes that get two hits each, where the estimate varies most.
+fn list_audit_shapes() -> [Vec<u64>; 4] {
+    [vec![2_000], [vec![1 << 20; 7], vec![600_000, 800_000]].concat(), vec![300; 200], vec![1 << 20; 80]]
+}
+
+fn get_rules() -> &'static Rules {
+    Parameters::production().rules()
 }
 
 /// Draws the estimate for a range of `length` chunks, from the exact distribution of its hashes.
-fn draw_range_ppm(length: u64, audited_chunk_count: u64, stored_percent: u64, rng: &mut StdRng) -> u64 {
+fn draw_range_ppm(length: u64, audited_chunk_count: u64, stored_percent: u64, rng: &mut StdRng) -> i64 {
     let (hit_count, stored_count) =
-        (compute_required_hit_count(length, audited_chunk_count), length * stored_percent / 100);
+        (compute_required_hit_count(length, audited_chunk_count, get_rules()), length * stored_percent / 100);
     let highest_hash = Beta::new(hit_count as f64, (stored_count - hit_count + 1) as f64).unwrap().sample(rng);
-    estimate_range_ppm(length, hit_count, (highest_hash * u64::MAX as f64) as u64)
+    estimate_range_ppm(length, hit_count, (highest_hash * u64::MAX as f64) as u64, get_rules())
 }
 
 /// Runs one audit of a holder that keeps `stored_percent` of each range.
@@ -40,7 +46,7 @@ fn simulate_audit(estimate: &mut StorageEstimate, range_lengths: &[u64], stored_
     }
 }
 
-fn check_honest_years(year_counts: [usize; 3]) {
+fn check_honest_years(year_counts: [usize; 4]) {
     let mut rng = StdRng::seed_from_u64(1);
     for (range_lengths, year_count) in list_audit_shapes().into_iter().zip(year_counts) {
         let mut estimate = StorageEstimate::default();
@@ -57,13 +63,37 @@ fn check_honest_years(year_counts: [usize; 3]) {
 
 #[test]
 fn honest_holders_lose_no_pay_in_years_of_audits() {
-    check_honest_years([60, 20, 1]);
+    check_honest_years([60, 20, 1, 4]);
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn none_of_600_honest_holders_loses_pay_in_a_year() {
-    check_honest_years([600; 3]);
+    check_honest_years([600; 4]);
+}
+
+#[test]
+fn intact_range_has_too_few_hits_with_odds_below_1e_11() {
+    for required_count in 1..=200 {
+        let mean = compute_expected_hit_count(required_count, get_rules()) as f64;
+        let compute_odds = |count| ((1..=count).map(|index| (mean / index as f64).ln()).sum::<f64>() - mean).exp();
+        let odds: f64 = (0..required_count).map(compute_odds).sum();
+        assert!(odds < 1e-11, "the odds are {odds} for required_count {required_count}");
+    }
+}
+
+#[test]
+fn audit_covers_the_same_copies_as_in_version_4_with_a_quarter_of_the_proofs() {
+    let [old, new] = [4, 5].map(|version| {
+        let parameters = Parameters { audits_per_scan: 5, ..Parameters::production() }.to_version(version);
+        let state = build_state_with_full_volumes(&build_genesis(parameters, 3, 1), 470);
+        let obligations = list_scheduled_obligations(&state, derive_operator_id(0));
+        let count_hits = |it: &Obligation| it.scan.as_ref().unwrap().required_hit_count as usize;
+        assert!(obligations.iter().all(|it| count_hits(it) > 0));
+        let chunk_count: u64 = obligations.iter().map(|it| it.scan.as_ref().unwrap().chunk_count()).sum();
+        (chunk_count, obligations.iter().map(|it| it.positions.len() + count_hits(it)).sum::<usize>())
+    });
+    assert!(old.0 == new.0 && new.1 <= 270 && old.1 > 4 * new.1, "{old:?} {new:?}");
 }
 
 #[test]
@@ -104,7 +134,7 @@ fn find_long_term_discount(
 #[test]
 fn long_term_estimate_finds_a_missing_twentieth_and_spares_honest_holders() {
     let rng = &mut StdRng::seed_from_u64(3);
-    for (lengths, year_count) in list_audit_shapes().into_iter().zip([60, 20, 1]) {
+    for (lengths, year_count) in list_audit_shapes().into_iter().zip([60, 20, 1, 4]) {
         assert_eq!(find_long_term_discount(&lengths, 100, year_count * 365 * AUDITS_PER_DAY, rng), None);
         for (stored_percent, day_count) in [(90, 7), (95, 21)].repeat(20) {
             assert!(find_long_term_discount(&lengths, stored_percent, day_count * AUDITS_PER_DAY, rng).is_some());

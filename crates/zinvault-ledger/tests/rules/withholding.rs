@@ -179,11 +179,8 @@ impl Fixture {
         self.check_batch(&self.sign_answer(obligation, answer.clone()))?;
         let scan = obligation.scan.as_ref().unwrap();
         let highest_hash = answer.hits.iter().map(|hit| scan.hash_chunk(&hit.chunk.sealed)).max().unwrap();
-        Ok(self.chain.state.find_audit_exemption(self.volume_id, obligation).estimate_stored_ppm(
-            scan,
-            highest_hash,
-            None,
-        ))
+        let exemption = self.chain.state.find_audit_exemption(self.volume_id, obligation);
+        Ok(exemption.estimate_stored_ppm(scan, highest_hash, None, self.chain.state.rules()).try_into().unwrap())
     }
 
     fn check_batch(&self, batch: &VerifiedBatch) -> Result<(), BatchError> {
@@ -386,7 +383,9 @@ fn check_public_chunks_are_measured(mut fixture: Fixture) {
         let hits = fixture.build_answer(&unlimited, FILE_CHUNKS..FILE_CHUNKS.midpoint(public_end)).hits;
         let highest_hash = hits.iter().map(|hit| scan.hash_chunk(&hit.chunk.sealed)).max().unwrap();
         let exemption = fixture.chain.state.find_audit_exemption(fixture.volume_id, &obligation);
-        half_total_ppm += exemption.estimate_stored_ppm(scan, highest_hash, None);
+        half_total_ppm +=
+            u64::try_from(exemption.estimate_stored_ppm(scan, highest_hash, None, fixture.chain.state.rules()))
+                .unwrap();
         expected_total_ppm += 1_000_000 - 500_000 * (public_end - FILE_CHUNKS) / scan.chunk_count();
         let answer = fixture.build_answer(&obligation, SECOND_FILE);
         total_ppm += fixture.measure_answer(&obligation, &answer).unwrap();
@@ -418,7 +417,9 @@ fn confirmed_answer_measures_the_withheld_chunks() {
                 let answer = holdings.build_partial_answer(fixture.volume_id, &obligation, |it| it >= first_position);
                 state.confirm_answer(&fixture.holder_id, &obligation, &answer).map(|it| it.highest_hash)
             });
-            Some(exemption.estimate_stored_ppm(&scan, public_hash, Some(complete_hash.ok()?)))
+            let stored_ppm =
+                exemption.estimate_stored_ppm(&scan, public_hash, Some(complete_hash.ok()?), state.rules());
+            Some(u64::try_from(stored_ppm).unwrap())
         };
         let estimates = Vec::from_iter((0..24).filter_map(measure_scan));
         estimates.iter().sum::<u64>() / estimates.len() as u64

@@ -209,7 +209,7 @@ impl Generator {
                 volume_id,
                 obligation_id: u64::MAX,
                 samples: vec![proof.clone(); parameters.audit_sample_count as usize],
-                hits: vec![proof.clone(); compute_required_hit_count(1, 9) as usize],
+                hits: vec![proof.clone(); compute_required_hit_count(1 << 20, 9 << 20, parameters.rules()) as usize],
             };
             self.chain.sign_operator_action(holder_id, OperatorAction::AnswerAudit(answer))
         };
