@@ -281,6 +281,7 @@ define_layouts! {
             opened_ms, closed_height, closed_tick, is_truncated, void_deadline_ms, expires_at_ms, parity, standbys
         }
         lacks {
+            key_digests: Vec::new(),
             history: Default::default(),
             departed_chunk_count: 0,
             min_removal_ms: None,
@@ -302,6 +303,7 @@ define_layouts! {
             saved_seals,
             wide_group_ids,
             failure_reports,
+            key_digests,
         } within { appends, replicas }
     }
 
@@ -395,6 +397,7 @@ define_unchanged! {
     crate::saved::RecordedSeal,
     crate::proposal::Proposal,
     crate::state::Clock,
+    crate::file_keys::KeyDigest,
     crate::transition::RateTest,
     crate::state::DeferredWork,
     crate::pace::LinkDelays,

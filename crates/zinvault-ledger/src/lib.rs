@@ -15,6 +15,7 @@ pub mod data_upgrade;
 pub mod deal;
 pub mod declaration;
 pub mod error;
+pub mod file_keys;
 mod founding_ticket;
 pub mod genesis;
 pub mod header;

@@ -71,6 +71,9 @@ pub struct Volume {
     pub accumulator: Accumulator,
     /// The deals for which a `Saved` outcome has been emitted.
     pub saved_prefix: VolumePrefix,
+    /// The digests of `saved_prefix` and of each append, oldest first. See [`Volume::get_key_digest`].
+    #[borsh(skip)]
+    pub key_digests: Vec<crate::file_keys::KeyDigest>,
     /// The deals after `saved_prefix`, oldest first.
     pub appends: Vec<Arc<Append>>,
     /// The three holders, followed by their replacements if there are any.
@@ -136,6 +139,7 @@ impl Volume {
             prefix: VolumePrefix::default(),
             accumulator: Accumulator::default(),
             saved_prefix: VolumePrefix::default(),
+            key_digests: Vec::new(),
             appends: Vec::new(),
             replicas: holder_ids.map(|holder_id| Replica::new(holder_id, ReplicaStatus::Active, height)).into(),
             former_holder_ids: Vec::new(),
@@ -191,6 +195,9 @@ impl Volume {
                 let is_signed = |it: &&DealEntry| !(state.rules().has_catalog_log && it.is_attached_entry());
                 append.deal_ids.extend(run.iter().filter(is_signed).map(DealEntry::compute_deal_id));
                 append.first_recorded_ms = state.timestamp_ms();
+            }
+            if state.rules().commits_to_file_keys {
+                self.push_key_digest(run);
             }
             for entry in run {
                 self.accumulator.push(entry.compute_leaf());

@@ -11,6 +11,7 @@ mod conservation;
 mod deals;
 mod demands;
 mod failure_reports;
+mod file_keys;
 mod formats;
 mod founders;
 mod history;

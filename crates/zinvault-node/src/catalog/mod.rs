@@ -211,10 +211,7 @@ impl Catalog {
 }
 
 pub(crate) fn list_keys<'a>(entries: impl IntoIterator<Item = &'a DealEntry>) -> Vec<FileKey> {
-    entries
-        .into_iter()
-        .map(|entry| if entry.is_attached_entry() { FileKey::NONE } else { (&entry.file_id).into() })
-        .collect()
+    entries.into_iter().map(FileKey::from).collect()
 }
 
 /// Lists the volumes of `entries`, oldest first, without expired volumes and voided deals.

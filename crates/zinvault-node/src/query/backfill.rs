@@ -1,7 +1,7 @@
 //! Fills the gaps that a snapshot sync, a long outage or damage leaves in the file index. Voting does not wait for it.
 //!
-//! The sources, in order: this node's own copy, a holder's deal entries verified against the
-//! volume's accumulator, and only then other operators' indexes.
+//! The sources, in order: this node's own copy, a holder's keys verified against the
+//! volume on the ledger, and only then other operators' indexes.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -11,7 +11,6 @@ use rand::seq::IteratorRandom;
 use zinvault_ledger::deal::VolumePrefix;
 use zinvault_ledger::ids::VolumeId;
 use zinvault_ledger::state::State;
-use zinvault_seal::merkle::Accumulator;
 use zinvault_store::index::FileKey;
 
 use super::bulk_backfill::{self, insert_volumes};
@@ -91,8 +90,8 @@ async fn fill_from_any_holder(context: &Arc<NodeContext>, state: &State, volume_
     let Some(volume) = state.peek_volume(volume_id) else { return };
     let holder_ids: Vec<_> = volume.replicas.iter().map(|replica| replica.operator_id).collect();
     let source = VolumeSource::new(&context.network, state, volume_id, &holder_ids);
-    match source.fetch_deal_entries(Accumulator::default(), volume.prefix).await {
-        Ok(entries) => drop(insert_volumes(context.clone(), vec![(volume_id, list_keys(&entries))]).await),
-        Err(error) => tracing::debug!(%error, volume_id, "no holder supplied deal entries for the file index"),
+    match source.fetch_file_keys(volume.prefix, volume.get_key_digest()).await {
+        Ok(keys) => drop(insert_volumes(context.clone(), vec![(volume_id, keys)]).await),
+        Err(error) => tracing::debug!(%error, volume_id, "no holder supplied the keys for the file index"),
     }
 }

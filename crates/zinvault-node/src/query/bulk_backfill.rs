@@ -1,4 +1,4 @@
-//! Fetches the deal entries of many volumes for the file index, holder by holder.
+//! Fetches the file keys of many volumes for the file index, holder by holder.
 //!
 //! A few dozen holders serve all their missing volumes at a time, so connections are reused and no holder is overloaded.
 //! The bytes in flight follow the response times, so a slow link is not flooded. It makes one attempt at most volumes.
@@ -10,13 +10,13 @@ use std::time::Duration;
 use rand::seq::SliceRandom;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
+use zinvault_ledger::deal::VolumePrefix;
+use zinvault_ledger::file_keys::KeyDigest;
 use zinvault_ledger::ids::{OperatorId, VolumeId};
 use zinvault_ledger::parity::ENTRY_BYTES;
 use zinvault_ledger::state::State;
-use zinvault_seal::merkle::Accumulator;
 use zinvault_store::index::FileKey;
 
-use crate::catalog::list_keys;
 use crate::transfer::VolumeSource;
 use crate::{NodeContext, run_blocking};
 
@@ -41,6 +41,8 @@ const BATCH_VOLUME_COUNT: usize = 4_096;
 struct Fetch {
     holder_id: OperatorId,
     volume_id: VolumeId,
+    prefix: VolumePrefix,
+    digest: Option<KeyDigest>,
     byte_count: u64,
 }
 
@@ -104,11 +106,13 @@ impl<'a> Schedule<'a> {
             });
             let (&holder_id, holder) = ready_holders.min_by_key(|(_, holder)| holder.request_count)?;
             if let Some(volume_id) = holder.volume_ids.pop().filter(|volume_id| self.open_ids.remove(volume_id)) {
-                let deal_count = self.state.get_client_deal_count(volume_id).unwrap_or(0);
-                let byte_count = MIN_REQUEST_BYTES.max(u64::from(deal_count) * ENTRY_BYTES);
+                let volume = self.state.peek_volume(volume_id);
+                let (prefix, digest) = volume.map(|it| (it.prefix, it.get_key_digest())).unwrap_or_default();
+                let item_bytes = if digest.is_some() { size_of::<FileKey>() as u64 } else { ENTRY_BYTES };
+                let byte_count = MIN_REQUEST_BYTES.max(u64::from(prefix.deal_count) * item_bytes);
                 holder.request_count += 1;
                 self.in_flight_bytes += byte_count;
-                return Some(Fetch { holder_id, volume_id, byte_count });
+                return Some(Fetch { holder_id, volume_id, prefix, digest, byte_count });
             }
         }
         None
@@ -146,7 +150,7 @@ impl<'a> Schedule<'a> {
     }
 }
 
-/// Indexes those of `volume_ids` whose entries a holder supplies. Each is verified against its prefix in `state`.
+/// Indexes those of `volume_ids` whose keys a holder supplies. They are verified against `state`.
 pub(super) async fn fill_from_holders(context: &Arc<NodeContext>, state: &State, volume_ids: BTreeSet<VolumeId>) {
     let operators = state.list_operators().filter(|it| !it.is_suspended && Some(it.id) != context.operator_id);
     let mut holder_ids = Vec::from_iter(operators.map(|operator| operator.id));
@@ -157,13 +161,10 @@ pub(super) async fn fill_from_holders(context: &Arc<NodeContext>, state: &State,
     loop {
         while let Some(fetch) = schedule.start_fetch() {
             let source = VolumeSource::new(&context.network, state, fetch.volume_id, &[fetch.holder_id]);
-            let prefix = state.peek_volume(fetch.volume_id).map(|volume| volume.prefix).unwrap_or_default();
             tasks.spawn(async move {
                 let start = Instant::now();
-                match source.fetch_deal_entries(Accumulator::default(), prefix).await {
-                    Ok(entries) => {
-                        (fetch, FetchResult::Verified { latency: start.elapsed() }, Some(list_keys(&entries)))
-                    }
+                match source.fetch_file_keys(fetch.prefix, fetch.digest).await {
+                    Ok(keys) => (fetch, FetchResult::Verified { latency: start.elapsed() }, Some(keys)),
                     Err(error) if error.is_incomplete_copy() => (fetch, FetchResult::Refused, None),
                     Err(_) => (fetch, FetchResult::Failed, None),
                 }

@@ -35,6 +35,8 @@ pub(super) enum Query {
     Outboard { file: FileRef, offset: u64 },
     /// Yields a `Vec<(Vec<u8>, Vec<Hash>)>`: the content and the path for each file and segment index.
     Segments(Vec<(FileRef, u64)>),
+    /// Yields the next `Vec<FileKey>` of `prefix`. Nodes of protocol version 4 lack it.
+    FileKeys { prefix: VolumePrefix, first_index: u32 },
 }
 
 /// Why a holder does not answer a well-formed request.

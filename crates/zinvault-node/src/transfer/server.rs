@@ -6,7 +6,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use zinvault_ledger::codec;
 use zinvault_ledger::crypto::PublicKey;
-use zinvault_ledger::deal::DealEntry;
+use zinvault_ledger::deal::{DealEntry, VolumePrefix};
 use zinvault_ledger::ids::{FileId, VolumeId};
 use zinvault_net::{Network, Protocol};
 use zinvault_seal::content::SEGMENT_CHUNK_COUNT;
@@ -14,6 +14,7 @@ use zinvault_store::replica::{ReplicaStore, StoredVersion, StoredVolume, Version
 use zinvault_store::staging::StagedFile;
 
 use super::messages::{FileRef, MAX_CONTENT_LENGTH, MAX_ITEM_COUNT, MAX_REQUEST_LENGTH, Query, Refusal, Request};
+use crate::catalog::list_keys;
 use crate::withholding::{Access, Reader};
 use crate::{NodeContext, run_blocking};
 
@@ -94,6 +95,7 @@ pub(crate) async fn serve_protocol<R: BorshDeserialize, F: Future<Output = Vec<u
 enum Response {
     DealEntries(Vec<zinvault_ledger::deal::DealEntry>),
     SavedProofs(Vec<zinvault_ledger::saved::SavedProof>),
+    FileKeys(Vec<zinvault_ledger::file_keys::FileKey>),
     Outboard(Vec<u8>),
     Segments(Vec<(Vec<u8>, Vec<zinvault_seal::Hash>)>),
 }
@@ -103,6 +105,7 @@ impl BorshSerialize for Response {
         match self {
             Self::DealEntries(entries) => entries.serialize(writer),
             Self::SavedProofs(proofs) => proofs.serialize(writer),
+            Self::FileKeys(keys) => keys.serialize(writer),
             Self::Outboard(bytes) => bytes.serialize(writer),
             Self::Segments(segments) => segments.serialize(writer),
         }
@@ -122,15 +125,17 @@ fn answer_request(
 ) -> Result<Response, Refusal> {
     // A file leaves the staging store only after a version has it, so the volume is read second.
     let read_volume = || replicas.get_volume(request.volume_id)?.ok_or(Refusal::NotStored);
+    let read_entries = |prefix: VolumePrefix, first_index: u32| -> Result<Vec<DealEntry>, Refusal> {
+        let read_page = |version: VersionReader<'_>| {
+            let deal_indices = (first_index..prefix.deal_count).take(MAX_ITEM_COUNT);
+            let entries = deal_indices.map(|deal_index| version.read_entry(deal_index));
+            if version.has_prefix(&prefix) { entries.collect() } else { Ok(None) }
+        };
+        replicas.read_version(request.volume_id, read_page)?.ok_or(Refusal::NotStored)
+    };
     Ok(match request.query {
-        Query::DealEntries { prefix, first_index } => {
-            let read_entries = |version: VersionReader<'_>| {
-                let deal_indices = (first_index..prefix.deal_count).take(MAX_ITEM_COUNT);
-                let entries = deal_indices.map(|deal_index| version.read_entry(deal_index));
-                if version.has_prefix(&prefix) { entries.collect() } else { Ok(None) }
-            };
-            Response::DealEntries(replicas.read_version(request.volume_id, read_entries)?.ok_or(Refusal::NotStored)?)
-        }
+        Query::DealEntries { prefix, first_index } => Response::DealEntries(read_entries(prefix, first_index)?),
+        Query::FileKeys { prefix, first_index } => Response::FileKeys(list_keys(&read_entries(prefix, first_index)?)),
         Query::SavedProofs { min_chunk_count } => Response::SavedProofs(
             read_volume()?.list_saved_proofs(min_chunk_count).take(MAX_ITEM_COUNT).cloned().collect(),
         ),

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use zinvault_ledger::codec;
 use zinvault_ledger::crypto::PublicKey;
 use zinvault_ledger::deal::{DealEntry, VolumePrefix};
+use zinvault_ledger::file_keys::{FileKey, KeyDigest};
 use zinvault_ledger::header::Header;
 use zinvault_ledger::ids::{Height, OperatorId, VolumeId};
 use zinvault_ledger::saved::SavedProof;
@@ -26,6 +27,7 @@ use super::messages::{FileRef, MAX_CONTENT_LENGTH, MAX_ITEM_COUNT, Query, Refusa
 use super::parity::Decoder;
 use super::request::{PeerError, send_request};
 use super::server::answer_locally;
+use crate::catalog::list_keys;
 use crate::{NodeContext, run_blocking};
 
 /// The time that a request may take beyond the link delays of the dial and of its own round trip.
@@ -185,6 +187,25 @@ impl VolumeSource {
                 })
             })
             .await
+        })
+        .await
+    }
+
+    /// Fetches the keys of the deals of `prefix`. Without their `digest`, only the whole entries can be verified.
+    pub(crate) async fn fetch_file_keys(
+        &self,
+        prefix: VolumePrefix,
+        digest: Option<KeyDigest>,
+    ) -> Result<Vec<FileKey>, TransferError> {
+        let Some(expected) = digest else {
+            return Ok(list_keys(&self.fetch_deal_entries(Accumulator::default(), prefix).await?));
+        };
+        self.try_peers(|peer| async move {
+            let first_indices = (0..prefix.deal_count).step_by(MAX_ITEM_COUNT);
+            let queries = first_indices.map(|first_index| Query::FileKeys { prefix, first_index });
+            let keys: Vec<FileKey> = self.request_pages(peer, queries.collect(), MAX_ITEM_COUNT).await?;
+            let verify = move || (KeyDigest::default().extend(keys.iter().copied()) == expected).then_some(keys);
+            run_blocking(verify).await.ok_or_else(|| PeerError::invalid("the keys do not match the volume's digest"))
         })
         .await
     }

@@ -113,6 +113,13 @@ async fn a_volume_arrives_intact_while_one_holder_lies_and_another_is_damaged() 
     let entries = source.fetch_deal_entries(known, target).await.unwrap();
     assert!(entries.iter().eq(deals.iter_from(3).map(|(_, entry)| entry)));
 
+    let keys = crate::catalog::list_keys(deals.iter_from(0).map(|(_, entry)| entry));
+    let digest = zinvault_ledger::file_keys::KeyDigest::default().extend(keys.iter().copied());
+    for digest in [None, Some(digest)] {
+        assert_eq!(source.fetch_file_keys(target, digest).await.unwrap(), keys);
+        assert!(repairer.create_source(&[&byzantine_peer]).fetch_file_keys(target, digest).await.is_err());
+    }
+
     let mut stream = source.fetch_segments(list_ranges(&honest.version));
     for file in &files {
         let mut content = Vec::new();

@@ -22,6 +22,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::{Mutex, RwLock};
+pub use zinvault_ledger::file_keys::FileKey;
 use zinvault_ledger::ids::{FileId, Height, VolumeId};
 
 use self::coverage::Coverage;
@@ -34,22 +35,6 @@ use crate::{IoContext, StoreError, StoreResult};
 const MAX_BUFFERED_ENTRIES: usize = 1 << 17;
 /// After compaction, each run has at least this many times the entries of all newer runs together.
 const RUN_SIZE_RATIO: u64 = 3;
-
-/// The first 64 bits of a file id. Files may share a key, so readers compare the full id in the deal's entry.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub struct FileKey(pub u64);
-
-impl FileKey {
-    /// The key of a leaf that nobody looks up. The index covers it without an entry.
-    pub const NONE: Self = Self(u64::MAX - 1);
-}
-
-impl From<&FileId> for FileKey {
-    fn from(file_id: &FileId) -> Self {
-        let key = Self(u64::from_be_bytes(file_id.0.as_chunks().0[0]));
-        if key == Self::NONE { Self(u64::MAX) } else { key }
-    }
-}
 
 /// The location of one deal.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]

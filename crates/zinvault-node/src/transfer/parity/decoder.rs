@@ -64,6 +64,7 @@ impl Decoder {
         let answer = async move {
             Ok(match query {
                 Query::SavedProofs { .. } => bail!("parity covers no receipt proofs"),
+                Query::FileKeys { .. } => bail!("the file index is not filled from parity"),
                 Query::DealEntries { prefix, first_index } => {
                     let entries = self.load_entries().await?.iter().take(prefix.deal_count as usize);
                     codec::encode(&Vec::from_iter(entries.skip(first_index as usize).take(MAX_ITEM_COUNT)))
