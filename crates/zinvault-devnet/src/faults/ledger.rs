@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use zinvault_client::wire::{Request, StateAnchor, StateRequest, UploadOrder, UploadOrderRequest};
+use zinvault_client::wire::{HeaderProofRequest, Request, StateAnchor, StateRequest, UploadOrder, UploadOrderRequest};
 use zinvault_ledger::codec;
-use zinvault_ledger::ids::{OperatorId, VolumeId};
+use zinvault_ledger::ids::{Height, OperatorId, VolumeId};
 use zinvault_ledger::upload_order::VolumeRole;
 use zinvault_ledger::volume::Volume;
 
@@ -74,6 +74,13 @@ impl LedgerReader {
             }
         }
         Ok(volumes)
+    }
+
+    /// Fetches the timestamps of the final blocks at `heights`.
+    pub async fn fetch_timestamps(&mut self, heights: [Height; 2]) -> Result<[u64; 2]> {
+        let headers = self.send_request(&HeaderProofRequest { heights: heights.into() }).await?.headers;
+        let timestamps_ms = Vec::from_iter(headers.iter().map(|proof| proof.header.timestamp_ms));
+        timestamps_ms.try_into().ok().with_context(|| format!("the response lacks the headers at {heights:?}"))
     }
 
     /// Fetches all volumes from `first_id` on. Their ids have gaps, but few beyond that of the newest open volume.

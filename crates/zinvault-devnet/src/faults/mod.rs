@@ -5,6 +5,7 @@
 pub mod injection;
 mod ledger;
 pub mod repair;
+mod repair_rate;
 mod throttle;
 
 use std::collections::BTreeSet;

@@ -6,10 +6,11 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
-use zinvault_ledger::ids::{OperatorId, REPLICA_COUNT, VolumeId};
+use zinvault_ledger::ids::{CHUNK_BYTES, OperatorId, REPLICA_COUNT, VolumeId};
 use zinvault_ledger::volume::Volume;
 
 use super::ledger::LedgerReader;
+use super::repair_rate::{RateReport, SealedCopy};
 use crate::cluster::Cluster;
 
 /// Fifteen minutes at production timing.
@@ -25,6 +26,9 @@ struct VolumeRepair {
     /// From the failure to three final copies on other operators. `None` if the timing ended before.
     duration: Option<Duration>,
     has_missed_deadline: bool,
+    /// The holders and standbys at the failure, which have nothing to seal.
+    earlier_ids: BTreeSet<OperatorId>,
+    sealed_copies: Vec<SealedCopy>,
 }
 
 /// The repairs after the failures on one host, or on all after [`Self::merge`].
@@ -32,6 +36,7 @@ struct VolumeRepair {
 pub struct Repairs {
     failed_ids: BTreeSet<OperatorId>,
     volumes: BTreeMap<VolumeId, VolumeRepair>,
+    operator_count: usize,
 }
 
 /// The summary of [`Repairs`].
@@ -48,16 +53,21 @@ pub struct RepairReport {
     repair_p50_s: f64,
     /// The longest time from a holder's failure until its volume has three final copies on live operators.
     repair_s: f64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    repair_rate: Option<RateReport>,
 }
 
 impl std::fmt::Display for RepairReport {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Self { killed_operators, damaged_volumes, lost_volumes, unrepaired_volumes, repair_p50_s, repair_s } = self;
+        let Self {
+            killed_operators, damaged_volumes, lost_volumes, unrepaired_volumes, repair_p50_s, repair_s, ..
+        } = self;
         write!(
             formatter,
             "{killed_operators} failed operators damaged {damaged_volumes} volumes and lost {lost_volumes}. The median \
              repair took {repair_p50_s:.0} s, the last {repair_s:.0} s, and {unrepaired_volumes} did not end."
-        )
+        )?;
+        self.repair_rate.iter().try_for_each(|rate| write!(formatter, " {rate}"))
     }
 }
 
@@ -65,6 +75,7 @@ impl Repairs {
     /// Adds the results of another host. A volume with failed holders on both is repaired when both have seen that.
     pub fn merge(&mut self, other: Self) {
         self.failed_ids.extend(other.failed_ids);
+        self.operator_count = other.operator_count;
         for (volume_id, repair) in other.volumes {
             let merged = self.volumes.entry(volume_id).or_insert_with(|| repair.clone());
             merged.duration = merged.duration.zip(repair.duration).map(|(left, right)| left.max(right));
@@ -85,6 +96,10 @@ impl Repairs {
             unrepaired_volumes: self.volumes.len() - durations.len(),
             repair_p50_s: to_seconds(durations.get(durations.len() / 2)),
             repair_s: to_seconds(durations.last()),
+            repair_rate: RateReport::new(
+                self.volumes.values().flat_map(|repair| &repair.sealed_copies),
+                self.operator_count.saturating_sub(self.failed_ids.len()),
+            ),
         }
     }
 
@@ -117,6 +132,7 @@ impl RepairTimer {
         is_load_finished: impl Fn() -> bool,
     ) -> Result<()> {
         let (time_unit, mut reader) = (cluster.block_interval(), LedgerReader::new(cluster, &BTreeSet::new())?);
+        self.repairs.operator_count = cluster.nodes.iter().filter(|node| node.operator_id.is_some()).count();
         loop {
             let (was_load_finished, failures) = (is_load_finished(), list_failures());
             if !failures.keys().eq(&self.repairs.failed_ids) {
@@ -151,28 +167,46 @@ impl RepairTimer {
         }
         for volume in volumes {
             self.next_volume_id = self.next_volume_id.max(volume.id + 1);
-            self.update_volume(&volume, failures);
+            let mut copies = self.update_volume(&volume, failures);
+            for SealedCopy { period, .. } in &mut copies {
+                let [start_ms, end_ms] = reader.fetch_timestamps([period.start, period.end]).await?;
+                *period = start_ms..end_ms;
+            }
+            self.repairs.volumes.get_mut(&volume.id).into_iter().for_each(|it| it.sealed_copies.append(&mut copies));
         }
         Ok(())
     }
 
-    fn update_volume(&mut self, volume: &Volume, failures: &Failures) {
+    /// Returns the new copies of a volume whose repair has just ended, with heights for their periods.
+    fn update_volume(&mut self, volume: &Volume, failures: &Failures) -> Vec<SealedCopy> {
         let failed_holders = Vec::from_iter(failures.iter().filter(|(id, _)| volume.holder_ids().contains(id)));
         self.unsaved_ids.remove(&volume.id);
         if let Some(failure_time) = failed_holders.iter().map(|(_, time)| **time).min() {
             if volume.saved_prefix.deal_count == 0 {
                 self.unsaved_ids.insert(volume.id);
-                return;
+                return Vec::new();
             }
             let repair = self.repairs.volumes.entry(volume.id).or_default();
             repair.failed_holder_ids.extend(failed_holders.iter().map(|(id, _)| **id));
             repair.duration = None;
+            if repair.earlier_ids.is_empty() {
+                let standby_ids = volume.list_current_standbys().map(|standby| standby.operator_id);
+                repair.earlier_ids.extend(standby_ids.chain(volume.holder_ids()));
+            }
             self.pending.entry(volume.id).or_insert(failure_time);
         } else if volume.count_good_copies() == REPLICA_COUNT
             && let Some(failure_time) = self.pending.remove(&volume.id)
         {
-            self.repairs.volumes.entry(volume.id).or_default().duration = Some(failure_time.elapsed());
+            let repair = self.repairs.volumes.entry(volume.id).or_default();
+            repair.duration = Some(failure_time.elapsed());
+            let new_holders = volume.holders().iter().filter(|holder| repair.earlier_ids.insert(holder.operator_id));
+            return Vec::from_iter(new_holders.map(|holder| SealedCopy {
+                operator_id: holder.operator_id,
+                byte_count: holder.version.sealed_chunk_count * CHUNK_BYTES,
+                period: holder.assigned_height..holder.seal_height,
+            }));
         }
+        Vec::new()
     }
 }
 
@@ -184,9 +218,9 @@ mod tests {
         let failed_ids = BTreeSet::from_iter(operator_bytes.iter().map(|&byte| OperatorId([byte; 32])));
         let build_repair = |&(volume_id, seconds): &(VolumeId, Option<u64>)| {
             let (failed_holder_ids, duration) = (failed_ids.clone(), seconds.map(Duration::from_secs));
-            (volume_id, VolumeRepair { failed_holder_ids, duration, has_missed_deadline: false })
+            (volume_id, VolumeRepair { failed_holder_ids, duration, ..VolumeRepair::default() })
         };
-        Repairs { volumes: volumes.iter().map(build_repair).collect(), failed_ids }
+        Repairs { volumes: volumes.iter().map(build_repair).collect(), failed_ids, operator_count: 10 }
     }
 
     #[test]
@@ -200,6 +234,7 @@ mod tests {
             unrepaired_volumes: 1,
             repair_p50_s: 15.0,
             repair_s: 30.0,
+            repair_rate: None,
         };
         assert_eq!(repairs.summarize(), expected);
     }
