@@ -27,7 +27,7 @@ pub(super) const MIN_OPEN_VOLUMES: usize = 4;
 #[derive(Clone)]
 pub(crate) struct Candidate {
     pub(crate) id: OperatorId,
-    registration_index: u32,
+    pub(super) registration_index: u32,
     queue_position: u64,
     /// The queue position less the permitted lead. The operator is in the band if this is not above the median.
     band_position: u64,

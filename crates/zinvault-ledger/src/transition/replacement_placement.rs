@@ -1,7 +1,7 @@
 //! Which of the operators with room in their windows replaces a holder, and when a repair waits for a better one.
 
 use super::Transition;
-use super::assignment::{Candidate, restrict_to_band};
+use super::assignment::{Candidate, prefer_candidates, restrict_to_band};
 use super::placement::CopyRole;
 use crate::ids::OperatorId;
 use crate::operator::Operator;
@@ -37,6 +37,7 @@ impl Transition<'_> {
         need: RepairNeed,
         mut choices: Vec<&'a Candidate>,
         mut awaited: impl Iterator<Item = &'a Candidate>,
+        has_light_load: impl Fn(&Candidate) -> bool,
     ) -> Option<OperatorId> {
         let (staying_ids, isolates_triples) = (volume.list_staying_ids(), self.state.rules().isolates_repeated_triples);
         let correlated_ids = match isolates_triples {
@@ -59,7 +60,10 @@ impl Transition<'_> {
         choices.retain(|candidate| least_defects.1 || !correlated_ids.contains(&candidate.id));
         let mut band = choices.clone();
         let reference = restrict_to_band(&mut band);
-        let drawn_id = self.draw_candidate(&band, reference)?;
+        // Independent draws give some operators twice the mean, and a repair that fits into the windows ends with those.
+        let mut light = band.clone();
+        prefer_candidates(&mut light, 1, |it| !self.state.rules().balances_repair_load || has_light_load(it));
+        let drawn_id = self.draw_candidate(&light, reference)?;
         Some(self.place_copy(drawn_id, &peers, &band, &choices).id)
     }
 }

@@ -2,6 +2,7 @@
 
 use zinvault_ledger::error::BatchError;
 use zinvault_ledger::records::{AuditDemand, OperatorAction};
+use zinvault_ledger::state::State;
 
 use crate::*;
 
@@ -71,4 +72,21 @@ fn a_copy_with_an_overdue_audit_gets_no_more_and_its_holder_evades_no_penalty() 
     assert!(old_count >= 23 && new_count == 1, "{old_count} and {new_count} obligations are open");
     assert!(new_ppm <= old_ppm, "stored_ppm is {new_ppm}, expected at most {old_ppm}");
     assert_eq!(demand_result, Err(BatchError::Stale));
+}
+
+#[test]
+fn repair_that_fits_into_the_windows_is_divided_evenly() {
+    let [old_count, new_count] = [4, 5].map(|version| {
+        let parameters = Parameters { standby_count: 0, parity_group_size: 0, ..build_parameters() };
+        let mut network = start_network(parameters.to_version(version), 100, 1_000);
+        let failed_ids = Vec::from_iter((1..=10).map(zinvault_ledger::test_utils::derive_operator_id));
+        network.stop_operators(&failed_ids);
+        let count_repairs =
+            |state: &State, id: &OperatorId| state.list_unsealed_volumes(id).filter(|it| !it.is_founding()).count();
+        let count_all = |state: &State| state.list_operators().map(|it| count_repairs(state, &it.id)).sum::<usize>();
+        network.chain.non_sealer_ids = network.state().list_operators().map(|operator| operator.id).collect();
+        assert!(network.run_until(5 * MINUTE_MS, |state| count_all(state) > 270));
+        network.state().list_operators().map(|operator| count_repairs(network.state(), &operator.id)).max().unwrap()
+    });
+    assert!(new_count <= 5 && old_count > new_count, "the busiest operator has {old_count} and {new_count} repairs");
 }
