@@ -126,6 +126,8 @@ define_rules! {
     pub(crate) commits_to_file_keys: bool = false, version5 = true;
     /// Whether operators with more than their share of the running repairs get none while others can.
     pub(crate) balances_repair_load: bool = false, version5 = true;
+    /// Whether a volume drops its accumulator once no deal can follow.
+    pub(crate) drops_final_accumulators: bool = false, version5 = true;
     /// Whether repairs test the declared sealing rates, and new files are refused beyond what those repair in time.
     pub(crate) limits_archive_size: bool = false, version5 = true;
     /// Whether a part of each operator's capacity stays free for repair and parity.

@@ -68,6 +68,7 @@ pub struct Volume {
     pub id: VolumeId,
     /// All recorded deals. It shrinks only when deals are released.
     pub prefix: VolumePrefix,
+    /// See [`Volume::drop_final_accumulator`].
     pub accumulator: Accumulator,
     /// The deals for which a `Saved` outcome has been emitted.
     pub saved_prefix: VolumePrefix,
@@ -292,11 +293,24 @@ impl Volume {
             if parameters.is_bulk_file(size) { lifetime } else { lifetime.min(rules.closing_grace_ticks) };
         let excess_bytes = (self.prefix.chunk_count * CHUNK_BYTES).saturating_sub(parameters.volume_bytes);
         !self.is_truncated
+            && (self.is_open() || self.prefix.deal_count == 0 || self.accumulator.leaf_count() > 0)
             && !self.is_founding()
             && !self.is_shard()
             && u64::from(self.prefix.deal_count) < 2 * parameters.volume_deal_limit
             && excess_bytes < rules.max_excess_bytes.max(size.saturating_mul(EXCESS_SIZE_FACTOR))
             && self.closed_tick.is_none_or(|closed_tick| tick <= closed_tick + grace_ticks)
+    }
+
+    /// Empties the accumulator, a tenth of an old volume's entry, if no block from `tick` on can append or release a deal.
+    /// The volume then takes no deal under later parameters either.
+    pub(crate) fn drop_final_accumulator(&mut self, tick: Tick, parameters: &Parameters) {
+        if parameters.rules().drops_final_accumulators
+            && !self.is_open()
+            && !self.has_waiting_receipts()
+            && !self.can_append(parameters.max_file_bytes, tick, parameters)
+        {
+            self.accumulator = Accumulator::default();
+        }
     }
 
     /// Returns whether the volume has reached its limit on bytes or on deals.

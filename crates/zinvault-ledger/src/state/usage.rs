@@ -50,6 +50,7 @@ impl State {
             volume.history.first_height.get_or_insert(0);
         }
         volume.prune_key_digests();
+        volume.drop_final_accumulator(self.tick(), self.parameters());
         let new = Arc::new(VolumeEntry::new(volume));
         let old = self.volumes.insert(new.summary.id, new.clone());
         self.account_for_change(old.as_deref().map(VolumeEntry::get_volume), Some(new.get_volume()));

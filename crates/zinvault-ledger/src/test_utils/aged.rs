@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::{build_state_with_full_volumes, protect_closed_volumes};
 use crate::codec::hash_value;
-use crate::file_keys::{FileKey, KeyDigest};
+use crate::file_keys::KeyDigest;
 use crate::genesis::Genesis;
 use crate::saved::{Saved, SavedProof};
 use crate::state::State;
@@ -43,8 +43,10 @@ pub fn build_aged_state(genesis: &Genesis, volume_count: usize) -> State {
             outcome_index: 0,
             path: (0..OUTCOME_PATH_LENGTH).map(|level| derive_hash("path", level)).collect(),
         }));
-        let digest = KeyDigest::default().extend([FileKey(volume_id.into())]);
-        volume.key_digests = vec![KeyDigest { deal_count: prefix.deal_count, ..digest }];
+        if state.rules().commits_to_file_keys {
+            volume.key_digests = vec![KeyDigest { deal_count: prefix.deal_count, hash: derive_hash("keys", 0) }];
+        }
+        volume.drop_final_accumulator(crate::ids::Tick::MAX, &genesis.parameters);
         volume.min_removal_ms = state.compute_min_removal_ms(genesis.parameters.retention_ms);
         state.put_volume(volume);
     }

@@ -195,3 +195,25 @@ fn file_above_the_capacity_of_every_operator_is_refused() {
     let result = chain.state.check_batch(&upload);
     assert_matches!(result, Err(BatchError::NoDealApplies(DealError::CapacityExceeded { .. })));
 }
+
+#[test]
+fn volume_drops_its_accumulator_only_when_no_file_can_follow_and_then_never_takes_one() {
+    let mut chain =
+        start_chain_with(Parameters { volume_deal_limit: 1, max_file_bytes: 1 << 20, ..build_parameters() }, 7);
+    let (volume_id, _) = save_upload(&mut chain, 3_000);
+    let may_append = |state: &zinvault_ledger::state::State, parameters: &Parameters| {
+        state.get_volume(volume_id).unwrap().can_append(parameters.max_file_bytes, state.tick(), parameters)
+    };
+    let count_leaves = |chain: &mut TestChain| {
+        let volume = get_volume(chain, volume_id).clone();
+        replace_volume(&mut chain.state, volume);
+        get_volume(chain, volume_id).accumulator.leaf_count()
+    };
+    assert!(!get_volume(&chain, volume_id).is_open() && may_append(&chain.state, chain.state.parameters()));
+    assert_eq!(count_leaves(&mut chain), 1);
+    chain.run_until(|state| !may_append(state, state.parameters()));
+    let raised = Parameters { max_file_bytes: 1 << 34, ..chain.state.parameters().clone() };
+    assert!(may_append(&chain.state, &raised));
+    assert_eq!(count_leaves(&mut chain), 0);
+    assert!(!may_append(&chain.state, &raised));
+}
