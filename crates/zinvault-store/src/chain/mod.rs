@@ -20,6 +20,7 @@ mod journal;
 mod missing_keys;
 mod old_segments;
 mod positioned_file;
+mod replay;
 mod reserve;
 mod segment_map;
 mod snapshot;
@@ -119,6 +120,15 @@ impl ChainStore {
         genesis: &Genesis,
         retained_block_count: Option<u64>,
     ) -> StoreResult<(Self, StoredChain)> {
+        Self::open_with_limit(directory, genesis, retained_block_count, replay::MAX_LOADED_BYTES)
+    }
+
+    fn open_with_limit(
+        directory: &Path,
+        genesis: &Genesis,
+        retained_block_count: Option<u64>,
+        max_loaded_bytes: usize,
+    ) -> StoreResult<(Self, StoredChain)> {
         durable::create_directory(directory)?;
         let store = Self {
             missing_headers: MissingKeys::default(),
@@ -139,9 +149,9 @@ impl ChainStore {
             min_delta_base_length: MIN_DELTA_BASE_LENGTH,
             skipped_height: AtomicU64::new(0),
         };
-        let snapshot = store.load_snapshot(genesis)?;
+        let mut snapshot = store.load_snapshot(genesis)?;
+        let final_blocks = store.load_final_blocks(&mut snapshot, max_loaded_bytes)?;
         let snapshot_height = snapshot.as_ref().map_or(0, |snapshot| snapshot.state.height());
-        let final_blocks = store.load_final_blocks(snapshot_height)?;
         let mut journal = store.journal.lock();
         journal.release_blocks(snapshot_height + final_blocks.len() as u64);
         while !journal.is_appendable {
@@ -165,18 +175,6 @@ impl ChainStore {
         };
         self.snapshots.write().push_front(Arc::new(file));
         Ok(Some(self.checkpoint.lock().insert(checkpoint).snapshot.clone()))
-    }
-
-    fn load_final_blocks(&self, snapshot_height: Height) -> StoreResult<Vec<FinalBlock>> {
-        let mut blocks: Vec<_> =
-            stopped::list_blocks_above(&self.blocks, snapshot_height).collect::<StoreResult<_>>()?;
-        for FinalBlock { stored, .. } in &blocks {
-            // After a crash of the process, a readable block may be in the page cache only.
-            self.blocks.mark_unsynced(stored.block.header().height);
-            self.headers.write_header(&stored.block.signed_header)?;
-        }
-        stopped::drop_uncertified_blocks(&mut blocks);
-        Ok(blocks)
     }
 
     fn get_snapshot_height(&self) -> Height {

@@ -369,13 +369,23 @@ fn any_truncation_or_damage_of_the_deltas_restores_the_same_chain_despite_prunin
 }
 
 #[test]
-#[should_panic(expected = "known issue: a restart holds")]
 fn restart_after_a_damaged_delta_holds_the_blocks_of_few_snapshot_intervals_in_memory() {
     let fixture = Fixture::new(32);
     let (mut store, _) = fixture.open_store(None);
-    fixture.finalize_blocks(&store, 1..=32);
+    (1..=32).for_each(|height| fixture.finalize_blocks(&store, height..=height));
     (1..=32).for_each(|height| write_delta(&fixture, &mut store, height));
+    let interval_bytes = borsh::object_length(&store.read_final_block(32).unwrap().unwrap().stored).unwrap();
+    drop(store);
     std::fs::write(fixture.directory.path().join("snapshot-deltas"), [1; 100]).unwrap();
-    let interval_count = fixture.open_store(None).1.final_blocks.len();
-    assert!(interval_count <= 4, "known issue: a restart holds the blocks of {interval_count} intervals in memory");
+    let (store, StoredChain { snapshot, final_blocks, .. }) =
+        ChainStore::open_with_limit(fixture.directory.path(), &fixture.genesis, None, 3 * interval_bytes).unwrap();
+    assert!(final_blocks.len() <= 4, "a restart holds the blocks of {} intervals in memory", final_blocks.len());
+    let (snapshot, expected) = (snapshot.unwrap(), fixture.build_snapshot(32 - final_blocks.len()));
+    assert_eq!(
+        (&snapshot.anchor, snapshot.state.encode_snapshot()),
+        (&expected.anchor, expected.state.encode_snapshot())
+    );
+    store.apply_write(&StoreWrite::Snapshot(fixture.build_snapshot(32))).unwrap();
+    drop(store);
+    assert_eq!(fixture.open_store(None).1.snapshot.unwrap().state.height(), 32);
 }

@@ -22,6 +22,7 @@ use zinvault_ledger::ids::VolumeId;
 use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::state::State;
 use zinvault_ledger::test_utils::build_aged_state;
+use zinvault_ledger::version::{PROTOCOL_VERSION, ProtocolVersion};
 use zinvault_node::config::Role;
 use zinvault_store::chain::ChainStore;
 use zinvault_store::index::FileKey;
@@ -54,6 +55,12 @@ struct Arguments {
     /// The part of the stand-in voters that claim the last final block and never answer a request for it.
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=100))]
     silent_percent: u8,
+    /// An earlier version lets `ZINVAULT_PROGRAM` name an earlier release.
+    #[arg(long, default_value_t = PROTOCOL_VERSION)]
+    protocol_version: ProtocolVersion,
+    /// Ends after the restarts.
+    #[arg(long)]
+    restarts_only: bool,
     /// Passed by Cargo.
     #[arg(long, hide = true)]
     bench: bool,
@@ -100,11 +107,15 @@ async fn main() -> Result<()> {
         process.wait_for_metric("finalized_height", workload.final_state.height()).await?;
     }
     let mut report = json!({
-        "volume_count": workload.final_state.list_volumes().count(),
+        "volume_count": workload.final_state.next_volume_id(),
         "uncached_restart": measure_restart(&mut node, &workload, false).await?,
         "cached_restart": measure_restart(&mut node, &workload, true).await?,
     });
     report["restarted_memory_mib"] = json!(read_process_counter(node.info.pid, "status", "VmRSS").map(|kib| kib >> 10));
+    if arguments.restarts_only {
+        println!("{report}");
+        return Ok(());
+    }
     report["join"] = measure_join(directory.path(), &peers, &workload).await?;
     // Their 600 threads would compete with the node and with the timing of its look-ups.
     voter_tasks.shutdown().await;
@@ -127,7 +138,7 @@ async fn main() -> Result<()> {
 fn fill_directories(directory: &Path, arguments: &Arguments, listeners: &[TcpListener]) -> Result<Workload> {
     eprintln!("generating {} deals in {}", arguments.deals, directory.display());
     let volume_bytes = arguments.deals.div_ceil(arguments.volumes) * MEAN_FILE_BYTES;
-    let parameters = Parameters { volume_bytes, ..Parameters::production() };
+    let parameters = Parameters { volume_bytes, ..Parameters::production() }.to_version(arguments.protocol_version);
     let find_address = |index: usize| listeners[index.checked_sub(FIRST_STAND_IN_INDEX)?].local_addr().ok();
     let mut generator = Generator::with_state(
         |genesis| build_aged_state(genesis, arguments.volumes as usize),
