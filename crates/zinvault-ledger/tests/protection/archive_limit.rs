@@ -135,3 +135,10 @@ fn repairs_that_a_holder_chooses_with_loss_reports_test_nobody() {
     assert!(network.run_until(REPAIR_DEADLINE_MS, |state| state.count_short_volumes() == 0));
     assert!(network.state().list_operators().all(|operator| operator.tested_sealing_rate.is_none()));
 }
+
+#[test]
+#[should_panic(expected = "known issue: a full archive takes a new file")]
+fn full_archive_refuses_a_new_file_that_is_marked_as_a_renewal() {
+    let result = check_deal(&mut start_archive(5, |_| 8 * MIB), GIB, 1);
+    assert!(result.is_err(), "known issue: a full archive takes a new file whose sequence is 1");
+}

@@ -1,0 +1,57 @@
+# The archive's limit
+
+## The problem
+
+Repair time grows with the archive, and nothing tied the archive to its operators' sealing rates. At the documented 41 MB/s, 600
+operators missed the 15 minutes from 57,000 volumes on, and needed 98 minutes at 400,000 (calculated). Version 4 could only warn.
+
+## The limit
+
+The survivors of a lost tenth seal 0.3 bytes for each stored byte, in 830 s. The `aged` benchmark checks the formula: with rates that put
+400,000 volumes at 90% of the limit, the last volume had three holders again after 868 s of ledger time, shards included.
+
+| How the rates are combined | Result |
+| --- | --- |
+| Their sum | One declaration of 2^48 removes the limit |
+| The sum, with each rate capped at a multiple of the median | A third that declares the minimum takes a third of the room, and one that declares the cap adds as much |
+| The rate at a third of the capacity | A third of liars plus one slow honest operator closes the archive |
+| The median rate for each byte of capacity (chosen) | A minority moves it only among the others' rates |
+
+All four were compared on paper. The median overrates a network in which nearly half of the capacity is honestly much slower than the rest,
+because that looks the same as a lie.
+
+The limit is a field of the state, updated once in a tick, so a deal costs one comparison.
+
+## The test
+
+A test cannot stop a liar, who can pass it on rented cores and then seal nothing. The median does that. The test is for the honest majority
+that has declared too much, so the danger is the reverse: that a minority makes honest operators fail it, and closes the archive.
+
+| Design | Why not |
+| --- | --- |
+| Bytes over the time with an open repair | A coalition of a third holds both sources of a ninth of the volumes, and stalls those. With four repairs each, 37% of the honest operators get one |
+| The best of the last few repairs | The coalition reports losses in volumes that only it holds, and so chooses everybody's last repairs |
+| The time until the attestations | One of two holders can add 30 s |
+| Copies of healthy volumes that the ledger assigns as a drill | It tests a network without failures too, but adds a role to every rule about replacements, and hands withheld files to more operators. Not built |
+| The best mean rate at any finish, over the repairs after a whole operator's failure or exit, up to the seal record (chosen) | Nobody chooses those volumes, and a stalled one leaves the cores to the others |
+
+In the model network, operators that declared four times their rate were tested at 1.0 to 1.3 times the real one by one failure in twenty. Six
+of twenty that declared 1 MiB/s or 2^48 and sealed nothing moved the limit by under a tenth. With 600 operators and 400,000 volumes, each
+single failure or exit gives every other operator about four volumes.
+
+A new declaration clears the result. Otherwise a test on a bad day would keep the archive closed until the next failure.
+
+## The refusal
+
+An operator may refuse a signed deal and submit it anyway, so a client reports a refusal only after the deal has expired: 400 s. The first
+version therefore would have made every upload to a full archive hang. Now nodes add a header to their responses once the room is below the
+largest file. If most of a client's followed nodes send it, the client takes the median of all operators' reports before it signs, once in 10 s. An upload that
+reaches the limit between two reports still waits for its expiry.
+
+## What remains
+
+The ledger has no state for each file, so a renewal is any deal with a `sequence` above zero. A catalog's files use that too when the archive is
+full. Holders could look a renewal up in their index, but they cannot tell an encrypted catalog from other bytes. A modified client can
+therefore pass the limit, at the normal price. The limit holds against growth, not against an account that pays to exceed it.
+
+A network without any failure or exit keeps its declared rates, and one whose operators get fewer than four volumes from a failure too.
