@@ -9,7 +9,6 @@ use parking_lot::Mutex;
 use zinvault_ledger::account::Account;
 use zinvault_ledger::catalog_log::LogLocation;
 use zinvault_ledger::ids::{AccountId, Height, OperatorId, VolumeId};
-use zinvault_ledger::rules::Rules;
 
 use crate::chain::StateOrigin;
 use crate::transport::{CallError, Hedge, Node};
@@ -85,13 +84,12 @@ async fn fetch_entries(node: &Node, mut request: CatalogLogRequest) -> Result<Ve
 impl Client {
     /// Fetches `account`, which has the positions of its log, from the state of a recent final block.
     pub async fn fetch_account_state(&self, account: &AccountKey) -> Result<AccountState, ClientError> {
-        let (StateOrigin { height, protocol_version, .. }, entry) = self.state.accounts.run_query(account.id).await?;
+        let (StateOrigin { height, .. }, entry) = self.state.accounts.run_query(account.id).await?;
         if entry.is_none() {
             self.check_account_id(account).await?;
         }
         let account = entry.unwrap_or_else(|| Account::new(account.keyring.public_key()));
-        let &Rules { has_catalog_log: has_log, has_exclusive_commits, .. } = Rules::for_version(protocol_version);
-        Ok(AccountState { account, height, has_log, has_exclusive_commits })
+        Ok(AccountState { account, height, has_log: true, has_exclusive_commits: true })
     }
 
     /// Returns a hint of the last block, final or not, that changed the log of `account_id`.

@@ -95,9 +95,9 @@ define_rules! {
     /// Whether accounts keep their [`crate::balance::BalanceTotals`].
     pub(crate) has_balance_totals: bool = false => true;
     /// Whether deals may carry catalog entries, and accounts have a [`crate::catalog_log::CatalogLog`].
-    pub has_catalog_log: bool = false => true;
+    pub(crate) has_catalog_log: bool = false => true;
     /// Whether a commit can depend on the end of the log. See [`crate::records::AccountAction::CommitWholeLog`].
-    pub has_exclusive_commits: bool = false => false => true;
+    pub(crate) has_exclusive_commits: bool = false => false => true;
 
     // Repair, standbys and parity
     /// Whether a block visits only the operators and volumes that its records or their timers concern.

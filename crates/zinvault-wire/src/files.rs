@@ -169,8 +169,6 @@ pub struct ReadResponse {
 pub struct RecoverSegmentRequest(pub SegmentRequest);
 
 /// A [`SegmentRequest`] that the node answers only from the copies or the parity of one deal.
-///
-/// Earlier releases lack the route, and answer `NotFound`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct DealSegmentRequest {
     pub segment: SegmentRequest,

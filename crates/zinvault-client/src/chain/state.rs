@@ -12,7 +12,6 @@ use zinvault_ledger::header::Header;
 use zinvault_ledger::ids::{AccountId, OperatorId, VolumeId};
 use zinvault_ledger::operator::{Membership, Operator};
 use zinvault_ledger::state::{MapKey, MapValue, StateProof, Transfer, TransferCounters, TransferCursor};
-use zinvault_ledger::version::ProtocolVersion;
 use zinvault_ledger::volume::Volume;
 
 use super::LightClient;
@@ -32,7 +31,6 @@ const CUSTODIAN_LOOKUP_TIMEOUT: Duration = Duration::from_secs(18);
 pub(crate) struct StateOrigin {
     pub height: zinvault_ledger::ids::Height,
     pub tick: zinvault_ledger::ids::Tick,
-    pub protocol_version: ProtocolVersion,
 }
 
 /// An account, or the proof that it does not exist.
@@ -106,7 +104,7 @@ fn verify_accounts(
     ids: &[AccountId],
     response: &StateResponse,
 ) -> Result<Vec<AccountEntry>, CallError> {
-    let origin = StateOrigin { height: header.height, tick: header.tick, protocol_version: header.protocol_version };
+    let origin = StateOrigin { height: header.height, tick: header.tick };
     let accounts = verify_entries(&header.state_root, ids, &response.accounts)?;
     Ok(accounts.into_iter().map(|account| (origin, account)).collect())
 }

@@ -13,12 +13,14 @@ use super::{
     NEW_BINARY, assert_no_damage, assert_same_chain, assert_saved_and_paid_once, get_old_binary, start_new_binary,
     wait_for_current_version, wait_for_status,
 };
-use crate::harness::{Devnet, build_command, list_files, run_command, run_failing_command};
+use crate::harness::{Devnet, build_command, list_files, run_command, run_failing_command, wait_until};
 
 /// Stops early, and does not approve.
 const LAGGARD: usize = 4;
 /// An observer that starts with an empty disk after the migration.
 const NEWCOMER: usize = 5;
+/// An observer that stops below the plan's snapshot.
+const STALE_OBSERVER: usize = 6;
 
 /// Hashes the node's data, key and signing mark.
 fn hash_node_files(devnet: &Devnet, index: usize) -> BTreeMap<PathBuf, blake3::Hash> {
@@ -79,11 +81,21 @@ fn migrate_and_start_nodes(devnet: &mut Devnet, indices: &[usize], files: &[Path
 #[ignore = "needs a release of version 1 to 3 in ZINVAULT_OLD_BINARY; see docs/upgrading.md"]
 fn network_that_was_killed_under_load_keeps_every_file_name_receipt_and_balance() {
     let old_binary = get_old_binary();
-    let mut devnet = Devnet::start_with_binary(&old_binary, "--operators 5 --observers 1");
+    let mut devnet = Devnet::start_with_binary(&old_binary, "--operators 5 --observers 2");
     devnet.kill_nodes(&[NEWCOMER]);
     std::fs::remove_dir_all(&devnet.cluster.nodes[NEWCOMER].data_dir).unwrap();
     let (initial_balance, load) = (devnet.get_balance(), Load::start(&devnet));
     let office = Office::store_files(&devnet, &old_binary);
+    devnet.kill_nodes(&[STALE_OBSERVER]);
+    let read_snapshots = || {
+        Vec::from_iter(
+            (0..LAGGARD).map(|index| std::fs::read(devnet.cluster.nodes[index].data_dir.join("chain/snapshot")).ok()),
+        )
+    };
+    let old_snapshots = read_snapshots();
+    wait_until("the approvers have later snapshots", devnet.get_intervals(180), || {
+        read_snapshots().iter().zip(&old_snapshots).all(|(new, old)| new != old)
+    });
     devnet.kill_nodes(&[LAGGARD]);
     let transfers = Transfers::make_transfers(&devnet, &old_binary);
     devnet.kill_nodes(&[0, 1, 2, 3]);
@@ -108,7 +120,7 @@ fn network_that_was_killed_under_load_keeps_every_file_name_receipt_and_balance(
     wait_for_status(&devnet, LAGGARD, "finalizes new blocks", |it| {
         it["finalized_height"].as_u64() > old_height.map(|height| height + 12)
     });
-    migrate_and_start_nodes(&mut devnet, &[3], &files);
+    migrate_and_start_nodes(&mut devnet, &[3, STALE_OBSERVER], &files);
     start_new_binary(&mut devnet, NEWCOMER);
     wait_for_current_version(&devnet, 0);
 
@@ -116,6 +128,13 @@ fn network_that_was_killed_under_load_keeps_every_file_name_receipt_and_balance(
     assert_saved_and_paid_once(&devnet, &load.wait_for_receipts(), initial_balance);
     office.assert_intact(&devnet);
     assert_same_chain(&devnet);
+    for index in [NEWCOMER, STALE_OBSERVER] {
+        wait_for_status(&devnet, index, "indexes the old files", |it| it["index_complete"] == true);
+        assert_eq!(
+            devnet.get_node_json(index, "/v1/blocks/20").unwrap()["hash"],
+            devnet.get_node_json(0, "/v1/blocks/20").unwrap()["hash"]
+        );
+    }
     assert_no_damage(&devnet);
 }
 
