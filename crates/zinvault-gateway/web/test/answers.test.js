@@ -3,9 +3,10 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { randomBytes } from "node:crypto";
+import { dirname, join } from "node:path";
 import { test } from "node:test";
 import { assertNoText, chooseFiles, clickButton, clickDownload, clickLink } from "./browser.js";
-import { cluster, findRow, openPage, waitForText } from "./browser.js";
+import { checkLayout, cluster, findRow, openPage, waitForText } from "./browser.js";
 
 /** @import { Page } from "playwright-core" */
 
@@ -151,4 +152,17 @@ test("a file's page follows its state, and explains it", async (context) => {
 
   await storeFile("copy.docx", content, otherOwner.token);
   await waitForText(page, "it is public, because another account has stored the same content");
+});
+
+test("a file's page shows what its operators declare, as text", async (context) => {
+  const [page, { file_id: fileId }] = [await openPage(context), await storeFile("declared.pdf", randomBytes(100))];
+  const operatorId = (await callGateway(`files/${fileId}/status`, owner.token)).replicas[0].operator_id;
+  const node = cluster.nodes.find((/** @type {{operator_id: string}} */ node) => node.operator_id === operatorId);
+  const name = '<img src=x onerror="throw 1">';
+  const options = ["--name", name, "--site", "מרכז 7", "--config", join(dirname(node.config), "owner.toml")];
+  execFileSync(node.command[0], ["operator", "update", operatorId, ...options]);
+  await page.goto(`/#${fileId}`);
+  await waitForText(page, `Declares name “${name}”, site “מרכז 7”`);
+  assert.equal(await page.getByRole("main").locator("img").count(), 0);
+  await checkLayout(page, "declarations");
 });

@@ -77,10 +77,11 @@ fn compute_member_share(month: &Month, operator_ids: Vec<OperatorId>) -> f64 {
 }
 
 /// Without `declarations`, which are the number of honest sites and the lie, the network runs version 4.
-fn measure_month(operator_count: usize, strategy: Strategy, declarations: Option<(usize, Lie)>) -> Figures {
+fn measure_month(operator_count: usize, strategy: Strategy, declarations: Option<(usize, Lie)>, seed: u64) -> Figures {
     let version = if declarations.is_some() { 5 } else { 4 };
     let mut genesis = build_uneven_genesis(Parameters::production().to_version(version), operator_count);
     declarations.into_iter().for_each(|(site_count, lie)| declare_sites(&mut genesis, site_count, lie));
+    genesis.timestamp_ms += seed;
     let month = run_month(&genesis, strategy);
     let volumes = &month.client_volumes;
     let count_sites = |volume: &Volume| {
@@ -102,10 +103,10 @@ fn measure_month(operator_count: usize, strategy: Strategy, declarations: Option
 
 /// The tolerances are about four standard deviations of the draws.
 fn check_lies(operator_count: usize, strategy: Strategy, declarations: &[(usize, Lie)]) {
-    let old = measure_month(operator_count, strategy, None);
+    let old = measure_month(operator_count, strategy, None, 0);
     let tolerance = 0.12 / (operator_count as f64).sqrt();
     let results = std::thread::scope(|scope| {
-        let start_month = |&it| scope.spawn(move || measure_month(operator_count, strategy, Some(it)));
+        let start_month = |&it| scope.spawn(move || measure_month(operator_count, strategy, Some(it), 0));
         Vec::from_iter(Vec::from_iter(declarations.iter().map(start_month)).into_iter().map(|it| it.join().unwrap()))
     });
     for (declaration, new) in declarations.iter().zip(results) {
@@ -130,5 +131,24 @@ fn false_sites_gain_no_copies_and_no_whole_volumes_at_full_size() {
     let declarations = Vec::from_iter([1, 2, 5, 25].into_iter().flat_map(|count| lies.map(|lie| (count, lie))));
     for strategy in [Strategy::Nothing, Strategy::FillOtherVolumes, Strategy::StallMixedVolumes] {
         check_lies(600, strategy, &declarations);
+    }
+}
+
+/// One month is too noisy to show a gain of a tenth.
+#[test]
+#[ignore = "takes several minutes"]
+fn the_best_lies_gain_no_whole_volumes_in_the_mean_of_eight_networks() {
+    const SEED_COUNT: u64 = 8;
+
+    for strategy in [Strategy::Nothing, Strategy::StallMixedVolumes] {
+        let [old, new @ ..] = [None, Some((5, Lie::Mimic)), Some((5, Lie::OwnSites))].map(|declarations| {
+            std::thread::scope(|scope| {
+                let start_month = |seed| scope.spawn(move || measure_month(600, strategy, declarations, seed));
+                let threads = Vec::from_iter((1..=SEED_COUNT).map(start_month));
+                threads.into_iter().map(|thread| thread.join().unwrap().whole_share).sum::<f64>() / SEED_COUNT as f64
+            })
+        });
+        println!("{strategy:?}: version 4 gives {old:.4}, and the lies {new:.4?}");
+        assert!(new.iter().all(|share| *share <= 1.08 * old));
     }
 }
