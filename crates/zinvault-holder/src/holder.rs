@@ -117,6 +117,7 @@ impl Holder {
             Event::SpotCheckFinished { check, result } => {
                 self.spot_checks.handle_result(context, outbox, &check, result);
             }
+            Event::AppendCheckFinished { check, result } => self.attester.handle_append_result(&check, result),
             Event::AnswerBuilt { obligation_id, result } => {
                 self.answers.handle_result(context, outbox, &mut self.inventory, obligation_id, result);
             }
@@ -177,7 +178,7 @@ impl Holder {
             return;
         }
         if let Some(changed_ids) = self.take_changed_volumes() {
-            self.attester.handle_tip(&self.context, &changed_ids);
+            self.attester.handle_tip(&mut self.context, &changed_ids);
             self.spot_checks.handle_tip(&mut self.context, &changed_ids);
             self.inventory.handle_tip(&mut self.context, &changed_ids);
             self.standby_checks.handle_tip(&self.context, &changed_ids);

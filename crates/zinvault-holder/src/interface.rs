@@ -15,6 +15,7 @@ use zinvault_ledger::salvage::{PrefixProof, SalvageRecord};
 use zinvault_seal::Hash;
 
 use crate::EncodingTask;
+use crate::attestation::{AppendCheck, RootExtension};
 use crate::audit::{CheckFailure, SpotCheck};
 use crate::ingest::{IngestAction, IngestEvent};
 use crate::sealing::{SealedVersion, SealingTask, TicketOffer};
@@ -81,6 +82,11 @@ pub enum Action {
         check: SpotCheck,
         timeout_ms: u64,
     },
+    /// Request and verify the answer to `check` within `timeout_ms`. Report [`Event::AppendCheckFinished`].
+    RunAppendCheck {
+        check: AppendCheck,
+        timeout_ms: u64,
+    },
     /// Read the proofs that `obligation` asks for. Report [`Event::AnswerBuilt`].
     BuildAnswer {
         volume_id: VolumeId,
@@ -128,6 +134,11 @@ pub enum Event {
     SpotCheckFinished {
         check: SpotCheck,
         result: Result<(), CheckFailure>,
+    },
+    /// `result` is that of [`AppendCheck::verify_answer`], or `None` without an answer.
+    AppendCheckFinished {
+        check: AppendCheck,
+        result: Option<RootExtension>,
     },
     AnswerBuilt {
         obligation_id: ObligationId,

@@ -144,7 +144,7 @@ define_parameters! {
     /// Most deals in the batches of one block
     max_block_deals: 100_000, 100_000, [1, 1 << 24];
     /// Most upload chunks that are one operator's tickets for one block
-    upload_ticket_limit: 128, 512, [1, 1 << 24];
+    upload_ticket_limit: 32, 512, [1, 1 << 24];
     /// Chunks that an operator refreshes in one time unit
     refresh_window_chunks: 256, 32, [1, 1 << 20];
     /// Least duration of a refresh job

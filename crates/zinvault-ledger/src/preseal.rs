@@ -21,6 +21,11 @@ pub const PRESEALING_SALT: Hash = Hash::ZERO;
 /// An append of more batches than this has no preseals.
 pub const MAX_PRESEAL_ROOTS: usize = 16;
 
+/// Computes what an acknowledgement states of the tree with `leaf_count` leaves under `tree_root`.
+pub fn compute_presealed_root(tree_root: &Hash, leaf_count: u64) -> Hash {
+    hash_value("presealed-root", &(tree_root, leaf_count))
+}
+
 /// One holder's statement that it had sealed all files of an [`Append`] when it acknowledged them.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Preseal {

@@ -95,7 +95,7 @@ pub struct Acknowledgement {
     pub accepted_bitmap: Vec<u8>,
     /// The holder's Unix time, which limits how far a block can backdate the deals. `None` in version 1.
     pub clock_ms: Option<u64>,
-    /// The Merkle root over the leaves of the accepted files, if the holder has sealed them. See [`crate::preseal`].
+    /// Covers the leaves of the accepted files, if the holder has sealed them. See [`crate::preseal::compute_presealed_root`].
     pub presealed_root: Option<Hash>,
     pub signer: KeyedSignature,
 }

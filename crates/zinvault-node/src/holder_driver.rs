@@ -102,6 +102,7 @@ impl Driver {
                 self.spawn_job(announce_version(self.context.clone(), volume_id, holder_id, version).map(|()| None));
             }
             Action::RunSpotCheck { check, timeout_ms } => self.spawn_job(auditor.run_spot_check(check, timeout_ms)),
+            Action::RunAppendCheck { check, timeout_ms } => self.spawn_job(auditor.run_append_check(check, timeout_ms)),
             Action::BuildAnswer { volume_id, obligation } => {
                 self.spawn_job(auditor.build_answer(volume_id, obligation));
             }

@@ -56,11 +56,9 @@ pub fn verify_path(root: &Hash, leaf: Hash, index: u64, leaf_count: u64, path: &
     compute_path_root(leaf, index, leaf_count, path).as_ref() == Some(root)
 }
 
-/// Computes the root over the leaves before `index`, from the verified `path` of that leaf. Its left siblings are
-/// exactly the peaks of that shorter tree.
+/// Computes the root over the leaves before `index`, from the verified `path` of that leaf.
 pub fn compute_root_before(index: u64, leaf_count: u64, path: &[Hash]) -> Hash {
-    let left_siblings = list_siblings(index, leaf_count).zip(path).filter(|(sibling_id, _)| sibling_id.index % 2 == 0);
-    left_siblings.map(|(_, sibling)| *sibling).reduce(|right, left| hash_parent(&left, &right)).unwrap_or(EMPTY_ROOT)
+    Accumulator::from_path(index, leaf_count, path).compute_root()
 }
 
 /// The subtree over leaves `index << level .. (index + 1) << level`. Its hash never changes once it is complete.
@@ -123,6 +121,16 @@ impl Accumulator {
         Ok(Self { leaf_count, peaks: list_peaks(leaf_count).map(get_node).collect::<Result<_, E>>()? })
     }
 
+    /// Rebuilds the accumulator over the leaves before `index`, from the verified `path` of that leaf. Its left siblings
+    /// are exactly the peaks of that shorter tree.
+    pub fn from_path(index: u64, leaf_count: u64, path: &[Hash]) -> Self {
+        let left_siblings =
+            list_siblings(index, leaf_count).zip(path).filter(|(sibling_id, _)| sibling_id.index % 2 == 0);
+        let mut peaks = Vec::from_iter(left_siblings.map(|(_, sibling)| *sibling));
+        peaks.reverse();
+        Self { leaf_count: index, peaks }
+    }
+
     /// Returns the number of leaves.
     pub fn leaf_count(&self) -> u64 {
         self.leaf_count
@@ -182,6 +190,11 @@ impl MerkleTree {
     /// Returns the number of leaves.
     pub fn leaf_count(&self) -> u64 {
         self.accumulator.leaf_count
+    }
+
+    /// Returns the leaves.
+    pub fn leaves(&self) -> &[Hash] {
+        self.levels.first().map_or(&[], Vec::as_slice)
     }
 
     /// Appends `leaf`.

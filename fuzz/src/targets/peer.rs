@@ -6,7 +6,7 @@
 
 use bytes::Bytes;
 use futures::executor::block_on;
-use zinvault_holder::attestation::PresealPath;
+use zinvault_holder::attestation::{AppendProof, PresealPath};
 use zinvault_ledger::batch::Batch;
 use zinvault_ledger::crypto::PublicKey;
 use zinvault_ledger::history::OutcomePosition;
@@ -105,6 +105,12 @@ fn list_ingest_cases() -> Vec<Case> {
         build_borsh_case([attestation::AttestationRequest::ProvePresealed {
             request: zinvault_wire::ChunkProofRequest { volume_id: 0, version: Default::default(), positions: vec![0] },
             roots: vec![HASH],
+        }]),
+        build_borsh_case([AppendProof {
+            replica_root: HASH,
+            sealed_chunk_count: 1,
+            presealed_leaves: vec![vec![HASH]],
+            proofs: Vec::new(),
         }]),
         build_borsh_case([vec![Some(PresealPath { leaf_index: 0, leaf_count: 2, siblings: vec![HASH] }), None]]),
         build_borsh_case::<ingest::RangeRequest>([]),

@@ -15,8 +15,9 @@ use zinvault_ledger::state::State;
 use zinvault_ledger::volume::{Append, Replica, Volume};
 use zinvault_seal::Hash;
 
+use super::append_checks::AppendChecks;
 use super::samples::{MAX_ATTESTATION_POSITIONS, sample_new_chunks, sample_older_chunks};
-use super::{PresealCheck, SealBatcher};
+use super::{AppendCheck, PresealCheck, RootExtension, SealBatcher};
 use crate::Action;
 use crate::audit::{CheckFailure, SpotCheck, SpotCheckKind};
 use crate::context::Context;
@@ -99,6 +100,7 @@ impl Candidate {
 pub(crate) struct Attester {
     rng: ChaCha20Rng,
     candidates: BTreeMap<ReplicaKey, Vec<Candidate>>,
+    append_checks: BTreeMap<ReplicaKey, AppendChecks>,
 }
 
 /// Finds another operator's replica in a volume that `own_id` holds.
@@ -120,11 +122,7 @@ fn is_sampled(preseal: &PresealCheck, positions: &[u64]) -> bool {
 fn list_preseals(volume: &Volume, replica: &Replica, positions: Range<u64>) -> impl Iterator<Item = PresealCheck> {
     let is_within =
         move |it: &&Arc<Append>| positions.start <= it.first_chunk && it.prefix.chunk_count <= positions.end;
-    volume.appends.iter().filter(is_within).filter_map(|append| {
-        let preseal = append.find_preseal(&replica.operator_id)?;
-        let (id, roots) = (append.compute_preseal_id(preseal), preseal.roots.clone());
-        Some(PresealCheck { id, positions: append.positions(), roots })
-    })
+    volume.appends.iter().filter(is_within).filter_map(|append| PresealCheck::new(append, &replica.operator_id))
 }
 
 /// Returns whether an attestation of `version` can count. That of an unfinished repair would serve nothing.
@@ -136,7 +134,11 @@ fn needs_attestation(volume: &Volume, replica: &Replica, version: &ReplicaVersio
 
 impl Attester {
     pub fn new(secret_seed: [u8; 32]) -> Self {
-        Self { rng: ChaCha20Rng::from_seed(hash_value("attester-seed", &secret_seed).0), candidates: BTreeMap::new() }
+        Self {
+            rng: ChaCha20Rng::from_seed(hash_value("attester-seed", &secret_seed).0),
+            candidates: BTreeMap::new(),
+            append_checks: BTreeMap::new(),
+        }
     }
 
     pub fn handle_announcement(&mut self, context: &Context, key: ReplicaKey, version: ReplicaVersion) {
@@ -149,11 +151,21 @@ impl Attester {
     }
 
     /// Finds the records that no announcement has named: those of repairs and refreshes, and of lost messages.
-    pub fn handle_tip(&mut self, context: &Context, changed_ids: &BTreeSet<VolumeId>) {
-        for volume in changed_ids.iter().filter_map(|volume_id| context.tip().get_volume(*volume_id)) {
-            for replica in
-                volume.list_attestable_replicas().filter(|replica| replica.operator_id != context.operator_id)
+    /// Also starts the checks of presealed appends.
+    pub fn handle_tip(&mut self, context: &mut Context, changed_ids: &BTreeSet<VolumeId>) {
+        let (view, own_id) = (context.view.clone(), context.operator_id);
+        let mut previous_checks =
+            BTreeMap::from_iter(self.append_checks.extract_if(.., |key, _| changed_ids.contains(&key.0)));
+        for volume in changed_ids.iter().filter_map(|volume_id| view.tip.state.get_volume(*volume_id)) {
+            for holder in
+                volume.holders().iter().filter(|it| it.operator_id != own_id && volume.holder_ids().contains(&own_id))
             {
+                let key = (volume.id, holder.operator_id);
+                let mut checks = previous_checks.remove(&key).unwrap_or_default();
+                checks.handle_tip(&mut self.rng, context, volume, holder);
+                self.append_checks.extend((!checks.is_empty()).then_some((key, checks)));
+            }
+            for replica in volume.list_attestable_replicas().filter(|replica| replica.operator_id != own_id) {
                 for record in replica.unattested().iter().filter(|it| needs_attestation(volume, replica, &it.version)) {
                     self.add_candidate(context, (volume.id, replica.operator_id), record.version);
                 }
@@ -179,6 +191,12 @@ impl Attester {
                 preseals: Vec::new(),
                 preseal_ids: Vec::new(),
             });
+        }
+    }
+
+    pub fn handle_append_result(&mut self, check: &AppendCheck, result: Option<RootExtension>) {
+        if let Some(checks) = self.append_checks.get_mut(&(check.volume_id, check.holder_id)) {
+            checks.handle_result(check, result);
         }
     }
 
@@ -214,17 +232,21 @@ impl Attester {
         self.candidates.retain(|&key, candidates| {
             let Some((volume, replica)) = find_replica(state, &own_id, key) else { return false };
             let is_needed = |candidate: &Candidate| needs_attestation(volume, replica, &candidate.version);
+            resolve_bases(candidates, is_needed);
+            candidates.retain(|candidate| state.height() <= candidate.last_height || is_needed(candidate));
+            let append_checks = self.append_checks.get(&key);
+            let is_ready =
+                |it: &Candidate| !append_checks.is_some_and(|checks| checks.is_running(it.version.sealed_chunk_count));
+            while let Some(index) = candidates.iter().position(|it| it.plan.is_none() && is_needed(it) && is_ready(it))
+            {
+                plan_check(&mut self.rng, volume, replica, candidates, index, append_checks);
+            }
             for candidate in candidates.iter_mut().filter(|it| matches!(it.status, CheckStatus::Passed { .. })) {
                 for preseal in
                     candidate.preseals.drain(..).filter(|it| it.positions.end > volume.saved_prefix.chunk_count)
                 {
                     batcher.push_attestation(context, Attestation { volume_id: volume.id, version_id: preseal.id });
                 }
-            }
-            resolve_bases(candidates, is_needed);
-            candidates.retain(|candidate| state.height() <= candidate.last_height || is_needed(candidate));
-            while let Some(index) = candidates.iter().position(|it| it.plan.is_none() && is_needed(it)) {
-                plan_check(&mut self.rng, volume, replica, candidates, index);
             }
             for candidate in candidates.iter_mut().filter(|candidate| is_needed(candidate)) {
                 let version = candidate.version;
@@ -270,8 +292,16 @@ fn resolve_bases(candidates: &mut [Candidate], is_needed: impl Fn(&Candidate) ->
 
 /// Draws the samples of the candidate at `index`, after the longest shorter version that is checked or being checked.
 ///
-/// The prefixes of both are on the tip's chain, so the positions that they share belong to the same files.
-fn plan_check(rng: &mut ChaCha20Rng, volume: &Volume, replica: &Replica, candidates: &mut [Candidate], index: usize) {
+/// The prefixes of both are on the tip's chain, so the positions that they share belong to the same files. The
+/// samples are not needed if `append_checks` cover them.
+fn plan_check(
+    rng: &mut ChaCha20Rng,
+    volume: &Volume,
+    replica: &Replica,
+    candidates: &mut [Candidate],
+    index: usize,
+    append_checks: Option<&AppendChecks>,
+) {
     let chunk_count = candidates.get(index).map_or(0, |candidate| candidate.version.sealed_chunk_count);
     let find_base = |is_usable: fn(&Candidate) -> bool| {
         let usable = candidates.iter().filter(|it| is_usable(it) && volume.has_prefix(&it.version.prefix));
@@ -295,6 +325,9 @@ fn plan_check(rng: &mut ChaCha20Rng, volume: &Volume, replica: &Replica, candida
     if let Some(candidate) = candidates.get_mut(index) {
         (candidate.preseal_ids, candidate.preseals) = (preseals.iter().map(|it| it.id).collect(), preseals);
         candidate.plan = Some(draw_plan(base, chunk_count));
+        if append_checks.is_some_and(|checks| checks.proves_extension(&base, &candidate.version)) {
+            candidate.status = CheckStatus::Passed { send_ms: 0 };
+        }
         candidate.fallback_plan = pending_base.map(|base| draw_plan(passed_base, base.sealed_chunk_count));
     }
 }

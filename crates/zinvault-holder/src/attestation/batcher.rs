@@ -2,7 +2,7 @@
 //!
 //! A receipt's k blocks count from the block of its last seal record, so a holder's record of an upload without a
 //! preseal leaves at once. Everything else only has to be final when those blocks have passed. It leaves at once too
-//! unless the operator has just sent a batch, because every node verifies every batch. See `journal/preseal-records.md`.
+//! unless the operator has sent a batch in the same *slot*, because every node verifies every batch. See `journal/preseal-records.md`.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -10,20 +10,23 @@ use zinvault_ledger::attestation::Attestation;
 use zinvault_ledger::batch::{Batch, MAX_BATCH_RECORDS, MAX_VOLUME_RECORDS, VerifiedBatch};
 use zinvault_ledger::ids::{Height, VolumeId};
 use zinvault_ledger::records::{SealBatch, SealRecord};
+use zinvault_ledger::upload_order::MIN_ACTIVE_VOLUMES;
 use zinvault_ledger::volume::Volume;
 
 use crate::Action;
 use crate::context::Context;
 use crate::sealing::{NewRecord, Sealing, get_sealing_window_ms, sign_seal_batch};
 
-/// The time between a holder's batches with attestations, for each active volume. That is 120 a second in the network.
+/// The length of a slot for attestations, for each active volume. That is 120 batches a second in the network.
 const ATTESTATION_SPACING_MS: u64 = 25;
-/// The same for other batches, which is 50 a second from standbys. A record has until its attestations are made.
+/// The same for records, which is 50 a second from standbys, and for bulk volumes. A record has until its attestations are made.
 const RECORD_SPACING_MS: u64 = 60;
-/// More volumes than this add batches instead of delay.
+/// More volumes for filings than this add batches instead of delay.
 const MAX_SPACED_VOLUME_COUNT: u64 = 14;
 /// Keeps the spacing far below the timeouts of standbys and of releases.
-const MIN_BATCHES_PER_TIME_UNIT: u64 = 12;
+const MIN_BATCHES_PER_TIME_UNIT: u64 = 8;
+/// Spreads the slots of consecutive volumes.
+const SLOT_OFFSET_MS: u64 = 113;
 /// A batch that is due waits at most this fraction of the sealing window for a record that would leave at once.
 const GROUPING_DIVISOR: u64 = 2;
 /// A node whose inputs wait spaces its batches by this multiple of their delay, so that it causes less work.
@@ -63,8 +66,12 @@ fn find_awaited_volume(context: &Context, volume_id: VolumeId) -> Option<&Volume
 }
 
 /// Returns whether a record of `chunk_count` chunks is the first to cover some deals that this holder has not presealed.
+///
+/// The receipts of a migration, which keeps many bulk volumes busy, are not urgent.
 fn starts_confirmation(context: &Context, volume_id: VolumeId, chunk_count: u64) -> bool {
-    find_awaited_volume(context, volume_id).is_some_and(|volume| {
+    let tip = context.tip();
+    let is_migration = tip.is_bulk_volume(volume_id) && tip.count_required_volumes(true) > MIN_ACTIVE_VOLUMES;
+    find_awaited_volume(context, volume_id).filter(|_| !is_migration).is_some_and(|volume| {
         let recorded_count = volume.find_recorded_version(&context.operator_id).unwrap_or_default().sealed_chunk_count;
         let is_new = |end| recorded_count < end && end <= chunk_count;
         volume.appends.iter().any(|it| is_new(it.prefix.chunk_count) && it.find_preseal(&context.operator_id).is_none())
@@ -135,8 +142,8 @@ impl SealBatcher {
         if self.records.is_empty() && self.attestations.is_empty() {
             return;
         }
-        let spacing_end_ms = self.submission_ms.map_or(0, |it| it.saturating_add(self.compute_spacing_ms(context)));
-        if !self.is_urgent && !context.is_due(spacing_end_ms) {
+        let slot_start_ms = self.submission_ms.map_or(0, |time_ms| self.compute_next_slot_ms(context, time_ms));
+        if !self.is_urgent && !context.is_due(slot_start_ms) {
             return;
         }
         let due_ms = *self.due_ms.get_or_insert(context.now_ms);
@@ -149,15 +156,25 @@ impl SealBatcher {
         }
     }
 
-    fn compute_spacing_ms(&self, context: &Context) -> u64 {
-        let volume_count = (context.tip().count_required_volumes(false) as u64).min(MAX_SPACED_VOLUME_COUNT);
-        let volume_spacing_ms =
-            if self.attestations.is_empty() || self.was_urgent { RECORD_SPACING_MS } else { ATTESTATION_SPACING_MS };
+    /// Computes the start of the first slot after `submission_ms` in which some waiting record or attestation may leave.
+    ///
+    /// A volume's sealers have the same slots if their clocks agree. Its deals wait for the last of their batches.
+    fn compute_next_slot_ms(&self, context: &Context, submission_ms: u64) -> u64 {
+        let (tip, unix_ms) = (context.tip(), submission_ms.wrapping_add(context.unix_offset_ms));
+        let attested_ids = self.attestations.iter().map(|attestation| (attestation.volume_id, !self.was_urgent));
+        let compute_wait_ms = |(volume_id, is_attested): (VolumeId, bool)| {
+            let is_bulk = tip.is_bulk_volume(volume_id);
+            let volume_spacing_ms = if is_attested && !is_bulk { ATTESTATION_SPACING_MS } else { RECORD_SPACING_MS };
+            let max_count = if is_bulk { u64::MAX } else { MAX_SPACED_VOLUME_COUNT };
+            let spacing_ms =
+                (tip.count_required_volumes(is_bulk) as u64).min(max_count).saturating_mul(volume_spacing_ms);
+            let slot_ms = spacing_ms.min(context.time_unit_ms() / MIN_BATCHES_PER_TIME_UNIT);
+            let offset_ms = u64::from(volume_id).wrapping_mul(SLOT_OFFSET_MS);
+            slot_ms.saturating_sub(unix_ms.wrapping_add(offset_ms).checked_rem(slot_ms).unwrap_or(0))
+        };
+        let wait_ms = self.records.keys().map(|id| (*id, false)).chain(attested_ids).map(compute_wait_ms).min();
         let overload_ms = context.view.queue_delay_ms.saturating_mul(QUEUE_DELAY_FACTOR).min(MAX_OVERLOAD_SPACING_MS);
-        volume_count
-            .saturating_mul(volume_spacing_ms)
-            .min(context.time_unit_ms() / MIN_BATCHES_PER_TIME_UNIT)
-            .max(overload_ms)
+        submission_ms.saturating_add(wait_ms.unwrap_or(0).max(overload_ms))
     }
 
     fn submit_batches(&mut self, context: &mut Context) {

@@ -33,6 +33,11 @@ pub(super) fn sample_new_chunks(
     samples
 }
 
+/// Draws the first of `positions` and the samples of a preseal. If they fail, an ordinary check is the holder's second chance.
+pub(super) fn sample_presealed_chunks(rng: &mut impl Rng, positions: Range<u64>) -> Vec<u64> {
+    sample_new_chunks(rng, positions, &BTreeSet::new(), 1)
+}
+
 /// Draws samples of the chunks before `end`, for a root that may not extend the one under which they were checked.
 pub(super) fn sample_older_chunks(rng: &mut impl Rng, saved_chunk_count: u64, end: u64) -> Vec<u64> {
     let boundary = saved_chunk_count.min(end);
@@ -62,7 +67,9 @@ mod tests {
         let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
         let count_random_samples =
             |unpassed_count| sample_new_chunks(&mut rng, 0..1 << 30, &BTreeSet::new(), unpassed_count).len() - 1;
-        let chance: f64 = (0..200).map(count_random_samples).map(|count| 0.8f64.powi(count as i32)).sum();
+        // The check of a preseal has the samples of one unpassed version.
+        let chance: f64 =
+            [1].into_iter().chain(0..200).map(count_random_samples).map(|count| 0.8f64.powi(count as i32)).sum();
         assert!(chance < 1e-6, "the chance is {chance}");
     }
 

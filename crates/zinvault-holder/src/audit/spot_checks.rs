@@ -64,10 +64,7 @@ impl SpotCheck {
     /// Returns the time after which silence is a failure.
     pub(crate) fn get_timeout_ms(&self, parameters: &Parameters) -> u64 {
         match self.kind {
-            // A retry must still precede the release. The holders are connected, since they have acknowledged the deals.
-            SpotCheckKind::Attestation { .. } => {
-                parameters.delay_bound_ms.saturating_mul(4).max(parameters.time_unit_ms())
-            }
+            SpotCheckKind::Attestation { .. } => crate::attestation::get_check_timeout_ms(parameters),
             // This leaves time for a dial, which takes three round trips.
             SpotCheckKind::Routine | SpotCheckKind::Standby => {
                 parameters.delay_bound_ms.saturating_mul(8).saturating_add(parameters.time_unit_ms())

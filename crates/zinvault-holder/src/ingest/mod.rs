@@ -99,6 +99,7 @@ pub enum IngestAction {
     /// Durably stage the small files of these uploads. Report [`IngestEvent::UploadsStaged`].
     StageUploads {
         group_id: u64,
+        volume_id: VolumeId,
         upload_ids: Vec<UploadId>,
     },
     /// Send `offer` and the files of `upload_ids` to each co-holder. Report [`IngestEvent::OfferAnswered`] for each.

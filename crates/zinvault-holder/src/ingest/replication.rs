@@ -209,7 +209,7 @@ impl Ingest<'_> {
         let offer = Arc::new(DealOffer { volume_id, tip_height: self.context.tip().height(), deals });
         let requests = co_holders.iter().map(|it| (OfferId { group_id, co_holder_id: it.id }, *it)).collect();
         if !is_streamed {
-            self.push_action(IngestAction::StageUploads { group_id, upload_ids: upload_ids.clone() });
+            self.push_action(IngestAction::StageUploads { group_id, volume_id, upload_ids: upload_ids.clone() });
         }
         self.push_action(IngestAction::SendOffer { offer: offer.clone(), upload_ids: upload_ids.clone(), requests });
         let group = Group {

@@ -4,7 +4,7 @@
 //! challenge. The loss of presealed chunks costs only time.
 
 use zinvault_consensus::ChainView;
-use zinvault_ledger::ids::CHUNK_BYTES;
+use zinvault_ledger::ids::{CHUNK_BYTES, VolumeId};
 use zinvault_ledger::parameters::Parameters;
 
 /// About what a preseal saves. See `journal/preseal-records.md`.
@@ -12,8 +12,8 @@ const PRESEAL_TIMEOUT_MS: u64 = 300;
 /// With tickets of up to this many bytes a block, sealing them a second time costs little.
 const MAX_RESEALED_BYTES: u64 = 512 << 10;
 
-/// What an operator is to the volume of a file. The order is that of urgency.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+/// What an operator is to the volume of a file.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum SealerRole {
     Holder,
     /// Its chunks are never tickets.
@@ -28,7 +28,8 @@ pub fn should_preseal(parameters: &Parameters, role: SealerRole, size: u64) -> b
 
 /// Returns how long an acknowledgement waits for the root of its presealed files, or `None` if it carries no root.
 ///
-/// A reorg cannot take the last final block's rules back.
-pub fn find_preseal_timeout_ms(view: &ChainView) -> Option<u64> {
-    view.finalized.state.rules().has_preseals.then_some(PRESEAL_TIMEOUT_MS)
+/// A reorg cannot take the last final block's rules back. The files of a bulk volume must not compete with filings.
+pub fn find_preseal_timeout_ms(view: &ChainView, volume_id: VolumeId) -> Option<u64> {
+    (view.finalized.state.rules().has_preseals && !view.tip.state.is_bulk_volume(volume_id))
+        .then_some(PRESEAL_TIMEOUT_MS)
 }

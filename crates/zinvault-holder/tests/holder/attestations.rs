@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use zinvault_holder::attestation::{PresealEvidence, PresealPath};
+use zinvault_holder::attestation::{AppendCheck, AppendProof, PresealEvidence, PresealPath};
 use zinvault_holder::audit::{CheckFailure, SpotCheck, SpotCheckKind};
 use zinvault_holder::sealing::SealedVersion;
 use zinvault_holder::{Action, Event};
 use zinvault_ledger::batch::VerifiedBatch;
-use zinvault_ledger::chunk_proof::ChunkProof;
+use zinvault_ledger::chunk_proof::{ChunkProof, ReplicaVersion};
 use zinvault_ledger::ids::{OperatorId, VolumeId};
 use zinvault_ledger::outcome::Outcome;
 use zinvault_ledger::parameters::Parameters;
@@ -27,6 +27,14 @@ struct Triple {
     loses_announcements: bool,
     /// Whether the first holder proves its samples under another tree than that of its acknowledgement.
     has_false_preseals: bool,
+    /// Whether the checks of presealed appends are refused, as after a skipped deal.
+    refuses_append_checks: bool,
+    /// Edits the first holder's answers to those checks.
+    edit_answer: fn(&mut AppendProof),
+    /// Whether the first holder stores junk at the positions that those checks have not named.
+    exploits_known_samples: bool,
+    append_checks: Vec<(OperatorId, AppendCheck)>,
+    versions: BTreeMap<OperatorId, ReplicaVersion>,
     /// The checks of the first holder's versions.
     checks: Vec<SpotCheck>,
     actions: VecDeque<(OperatorId, Action)>,
@@ -53,6 +61,11 @@ impl Triple {
             cheat: |_| {},
             loses_announcements: false,
             has_false_preseals: false,
+            refuses_append_checks: false,
+            edit_answer: |_| {},
+            exploits_known_samples: false,
+            append_checks: Vec::new(),
+            versions: BTreeMap::new(),
             checks: Vec::new(),
             actions: VecDeque::new(),
             delayed_checks: None,
@@ -66,7 +79,13 @@ impl Triple {
         for id in self.holder_ids {
             actions.extend(self.holders.get_mut(&id).unwrap().give_view(view.clone()).into_iter().map(|it| (id, it)));
         }
-        while let Some((id, action)) = actions.pop_front() {
+        // The requests arrive before their holders have sealed.
+        actions.retain(|(id, action)| {
+            let Action::RunAppendCheck { check, .. } = action else { return true };
+            self.append_checks.push((*id, check.clone()));
+            false
+        });
+        while let Some((id, action)) = actions.pop_front().or_else(|| self.take_answerable_check()) {
             let (receiver_id, events) = match action {
                 Action::StartSealing { .. } => (id, self.seal_volume(id)),
                 Action::AnnounceVersion { volume_id, holder_id, version } if !self.loses_announcements => {
@@ -79,6 +98,7 @@ impl Triple {
                     }
                     (id, vec![self.run_check(check)])
                 }
+                Action::RunAppendCheck { check, .. } => (id, vec![self.run_append_check(check)]),
                 Action::SubmitBatch(batch) => {
                     batches.push(batch);
                     continue;
@@ -104,11 +124,47 @@ impl Triple {
         if operator_id == self.holder_ids[0] {
             (self.cheat)(&mut chunks);
         }
+        if operator_id == self.holder_ids[0] && self.exploits_known_samples {
+            let is_known = |position: &u64| {
+                self.append_checks.iter().any(|(_, it)| it.holder_id == operator_id && it.positions.contains(position))
+            };
+            (0..volume.prefix.chunk_count).filter(|it| !is_known(it)).for_each(|it| chunks[it as usize].sealed.fill(0));
+        }
         let record = chain.holdings.store_copy(&operator_id, volume, chunks);
+        self.versions.insert(operator_id, record.to_version());
         let (replica_root, chunk_count) = (record.replica_root, record.sealed_chunk_count);
         let has_deals = Arc::new(move |prefix: &_| *prefix == record.prefix);
         let version = SealedVersion { volume_id, replica_root, chunk_count, has_deals, ticket: None };
         vec![Event::VersionSealed(version), Event::SealingFinished { volume_id, result: Ok(()) }]
+    }
+
+    /// Takes a waiting check whose holder has sealed its append, as the attester and its action.
+    fn take_answerable_check(&mut self) -> Option<(OperatorId, Action)> {
+        let is_sealed = |check: &AppendCheck| {
+            self.versions.get(&check.holder_id).is_some_and(|it| it.sealed_chunk_count >= check.prefix.chunk_count)
+        };
+        let index = self.append_checks.iter().position(|(_, check)| is_sealed(check))?;
+        let (id, check) = self.append_checks.remove(index);
+        Some((id, Action::RunAppendCheck { check, timeout_ms: 0 }))
+    }
+
+    /// The append must have one file.
+    fn run_append_check(&self, check: AppendCheck) -> Event {
+        let (chain, is_first) = (&self.viewed.chain, check.holder_id == self.holder_ids[0]);
+        let version = ReplicaVersion { prefix: check.prefix, ..self.versions[&check.holder_id] };
+        let proofs =
+            Vec::from_iter(check.positions.iter().map(|it| chain.holdings.prove_chunk(check.volume_id, &version, *it)));
+        let sealer_id = if is_first && self.has_false_preseals { &self.holder_ids[1] } else { &check.holder_id };
+        let entry = proofs[0].deal.entry;
+        let presealed_leaves =
+            vec![chain.holdings.preseal_file(sealer_id, &entry.compute_deal_id(), &entry.file_id).leaves().to_vec()];
+        let ReplicaVersion { replica_root, sealed_chunk_count, .. } = version;
+        let mut answer = AppendProof { replica_root, sealed_chunk_count, presealed_leaves, proofs };
+        if is_first {
+            (self.edit_answer)(&mut answer);
+        }
+        let result = check.verify_answer(chain.state.network_id(), 1, &answer).filter(|_| !self.refuses_append_checks);
+        Event::AppendCheckFinished { check, result }
     }
 
     fn run_check(&mut self, mut check: SpotCheck) -> Event {
@@ -302,7 +358,42 @@ fn a_root_that_drops_one_saved_chunk_is_not_taken_for_an_extension() {
 
 #[test]
 fn presealed_files_count_from_the_block_of_their_deals_although_their_tickets_are_sealed_again() {
-    assert_eq!(Triple::start().upload_presealed_files(), [[0; 3]; 6]);
+    for refuses_append_checks in [false, true] {
+        let mut triple = Triple { refuses_append_checks, ..Triple::start() };
+        assert_eq!(triple.upload_presealed_files(), [[0; 3]; 6]);
+        assert_eq!(triple.checks.len(), if refuses_append_checks { 2 * 6 } else { 0 });
+    }
+}
+
+#[test]
+fn wrong_answer_to_the_check_of_an_append_leads_to_an_ordinary_check() {
+    let edits: [fn(&mut AppendProof); 7] = [
+        |answer| drop(answer.proofs.pop()),
+        |answer| drop(answer.proofs.remove(0)),
+        |answer| answer.proofs[1].chunk.sealed[0] ^= 1,
+        |answer| answer.proofs[0].replica_path.iter_mut().for_each(|sibling| sibling.0[0] ^= 1),
+        |answer| answer.presealed_leaves[0].swap(1, 2),
+        |answer| answer.presealed_leaves.push(Vec::new()),
+        |answer| answer.sealed_chunk_count = 0,
+    ];
+    for edit_answer in edits {
+        let mut triple = Triple { edit_answer, ..Triple::start() };
+        assert_eq!(triple.upload_presealed_files(), [[0; 3]; 6]);
+        assert_eq!(triple.checks.len(), 2 * 6);
+    }
+}
+
+#[test]
+fn holder_that_stores_only_the_samples_that_it_knows_gets_no_attestation() {
+    let mut triple = Triple { exploits_known_samples: true, ..Triple::start() };
+    let (account_id, content) = (derive_account_id(0), vec![7; 600 << 10]);
+    let upload = triple.viewed.chain.build_presealed_upload(account_id, triple.volume_id, &content, [true; 3]);
+    triple.run_block(vec![upload]);
+    for _ in 0..6 {
+        triple.run_block(Vec::new());
+    }
+    assert!(triple.append_checks.is_empty() && !triple.checks.is_empty());
+    assert_eq!(triple.count_saved_deals(), 0);
 }
 
 #[test]

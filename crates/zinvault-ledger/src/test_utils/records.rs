@@ -85,8 +85,9 @@ impl TestChain {
         let mut batch = self.acknowledge_deals(volume_id, vec![self.sign_deal(deal)]);
         let deals_hash = DealBatch::hash_deals(volume_id, &batch.deals);
         for (holder, _) in batch.acknowledgements.iter_mut().zip(has_root).filter(|(_, has_root)| *has_root) {
+            let tree = self.holdings.preseal_file(&holder.operator_id, &deal.compute_id(), &deal.file_id);
             holder.presealed_root =
-                Some(self.holdings.preseal_file(&holder.operator_id, &deal.compute_id(), &deal.file_id).compute_root());
+                Some(crate::preseal::compute_presealed_root(&tree.compute_root(), tree.leaf_count()));
             *holder = holder.clone().sign(
                 self.state.network_id(),
                 self.get_operator_keyring(&holder.operator_id),

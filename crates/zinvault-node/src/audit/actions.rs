@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use zinvault_holder::Event;
+use zinvault_holder::attestation::AppendCheck;
 use zinvault_holder::audit::SpotCheck;
 use zinvault_ledger::chunk_proof::ReplicaVersion;
 use zinvault_ledger::ids::VolumeId;
 use zinvault_ledger::obligation::Obligation;
 
-use super::{answers, spot_check};
+use super::{answers, append_check, spot_check};
 use crate::metrics::Counter;
 use crate::{NodeContext, run_blocking};
 
@@ -17,6 +18,7 @@ pub(crate) struct Auditor {
     context: Arc<NodeContext>,
     check_count: Counter,
     failed_check_count: Counter,
+    passed_append_count: Counter,
     answer_count: Counter,
 }
 
@@ -27,6 +29,8 @@ impl Auditor {
             context: context.clone(),
             check_count: metrics.register_counter("spot_checks", "Spot checks of other operators' replicas"),
             failed_check_count: metrics.register_counter("failed_spot_checks", "Spot checks without valid proofs"),
+            passed_append_count: metrics
+                .register_counter("early_checks", "Presealed appends that passed their early check"),
             answer_count: metrics.register_counter("audit_answers", "Answers built for demands and scheduled audits"),
         })
     }
@@ -36,6 +40,12 @@ impl Auditor {
         self.check_count.inc();
         self.failed_check_count.inc_by(result.is_err().into());
         Event::SpotCheckFinished { check, result }
+    }
+
+    pub async fn run_append_check(self: Arc<Self>, check: AppendCheck, timeout_ms: u64) -> Event {
+        let result = append_check::run_check(&self.context, check.clone(), Duration::from_millis(timeout_ms)).await;
+        self.passed_append_count.inc_by(result.is_some().into());
+        Event::AppendCheckFinished { check, result }
     }
 
     pub async fn build_answer(self: Arc<Self>, volume_id: VolumeId, obligation: Obligation) -> Event {

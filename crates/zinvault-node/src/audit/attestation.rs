@@ -15,6 +15,7 @@ use zinvault_net::{InboundRequest, Protocol};
 use zinvault_wire::ChunkProofRequest;
 
 use super::AttestationRequest;
+use super::append_check::AppendProver;
 use super::spot_check::build_limited_proofs;
 use crate::holder_handle::HolderHandle;
 use crate::sealer::Sealer;
@@ -29,10 +30,18 @@ pub(super) async fn serve_co_holders(
     holder: Arc<HolderHandle>,
     sealer: Arc<Sealer>,
 ) -> anyhow::Result<()> {
+    let prover = Arc::new(AppendProver::new(context.clone(), sealer.clone()));
     let run_worker = || async {
         loop {
             let InboundRequest { peer, body, responder } = context.network.next_request(Protocol::Attestation).await;
             match codec::decode(&body, MAX_REQUEST_LENGTH) {
+                // It waits for a sealing job, and so must not occupy a worker.
+                Ok(AttestationRequest::ProveAppend(request))
+                    if find_holder(&context, request.volume_id, peer).is_some() =>
+                {
+                    let prover = prover.clone();
+                    tokio::spawn(async move { responder.respond(codec::encode(&prover.prove_append(request).await)) });
+                }
                 Ok(request) => {
                     let response = answer_request(&context, &holder, &sealer, peer, request).await;
                     responder.respond(response.unwrap_or_else(|| codec::encode(&Err::<(), _>(Refusal::NotStored))));
@@ -62,6 +71,7 @@ async fn answer_request(
             });
             Some(codec::encode(&Ok::<_, Refusal>(())))
         }
+        AttestationRequest::ProveAppend(_) => None,
         AttestationRequest::Prove(request) => prove_chunks(context, peer, request, |proofs| proofs).await,
         AttestationRequest::ProvePresealed { request, roots } => {
             let sealer = sealer.clone();

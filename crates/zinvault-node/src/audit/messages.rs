@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use zinvault_ledger::chunk_proof::ReplicaVersion;
+use zinvault_ledger::deal::VolumePrefix;
 use zinvault_ledger::ids::VolumeId;
 use zinvault_seal::Hash;
 use zinvault_wire::ChunkProofRequest;
@@ -15,4 +16,16 @@ pub enum AttestationRequest {
     Prove(ChunkProofRequest),
     /// Yields a `(Vec<ChunkProof>, Vec<Option<PresealPath>>)`, with each chunk's path to one of `roots`.
     ProvePresealed { request: ChunkProofRequest, roots: Vec<Hash> },
+    /// Yields an `AppendProof`, once the receiver has stored the append.
+    ProveAppend(AppendRequest),
+}
+
+/// Asks for samples of the deals that end `prefix`, and for the leaves under their presealed `roots`.
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub struct AppendRequest {
+    pub volume_id: VolumeId,
+    pub prefix: VolumePrefix,
+    /// The first is that at which those deals start.
+    pub positions: Vec<u64>,
+    pub roots: Vec<Hash>,
 }

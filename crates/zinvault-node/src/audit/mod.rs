@@ -4,6 +4,7 @@
 
 mod actions;
 mod answers;
+mod append_check;
 mod attestation;
 mod copy_sweep;
 mod healing;

@@ -81,7 +81,7 @@ async fn acknowledge_deals(
     if !small_files.is_empty() {
         forward_to_standbys(ingest, peer, DealOffer { deals: verified_deals, ..*offer }, &small_files);
     }
-    let presealed_root = ingest.stage_and_preseal_files(small_files).await?.filter(|_| !is_streamed);
+    let presealed_root = ingest.stage_and_preseal_files(offer.volume_id, small_files).await?.filter(|_| !is_streamed);
     if is_streamed {
         drop(byte_permit);
         let route = ingest.holder.call_ingest(|holder| holder.plan_segment_route(Some(&peer), offer.volume_id));

@@ -56,9 +56,9 @@ impl Ingest {
     /// Returns the jobs that perform `action`.
     pub(crate) fn start_action(self: Arc<Self>, action: IngestAction) -> Vec<BoxFuture<'static, Option<IngestEvent>>> {
         match action {
-            IngestAction::StageUploads { group_id, upload_ids } => {
+            IngestAction::StageUploads { group_id, volume_id, upload_ids } => {
                 let files = self.list_small_files(&upload_ids);
-                let staging = async move { self.stage_and_preseal_files(files).await };
+                let staging = async move { self.stage_and_preseal_files(volume_id, files).await };
                 vec![staging.map(move |result| Some(IngestEvent::UploadsStaged { group_id, result })).boxed()]
             }
             IngestAction::SendOffer { offer, upload_ids, requests } => {
@@ -96,10 +96,11 @@ impl Ingest {
     /// Does what a holder's acknowledgement of `files` waits for, and returns its presealed root.
     pub(super) async fn stage_and_preseal_files(
         &self,
+        volume_id: VolumeId,
         files: Vec<VerifiedSmallFile>,
     ) -> Result<Option<Hash>, WireError> {
         let (root, result) =
-            tokio::join!(self.sealer.build_presealed_root(&files), self.stage_small_files(files.clone()));
+            tokio::join!(self.sealer.build_presealed_root(volume_id, &files), self.stage_small_files(files.clone()));
         result.map(|()| root)
     }
 

@@ -10,8 +10,11 @@ use zinvault_consensus::ChainView;
 use zinvault_holder::Event;
 use zinvault_holder::sealing::{SealedVersion, SealingTask, TicketOffer};
 use zinvault_ledger::chunk_proof::{ChunkProof, ReplicaVersion};
+use zinvault_ledger::deal::VolumePrefix;
 use zinvault_ledger::ids::VolumeId;
 use zinvault_seal::Hash;
+use zinvault_store::StoreResult;
+use zinvault_store::replica::StoredVersion;
 
 use super::sealing_job::{Progress, SealingJob};
 use super::{Sealer, refresh};
@@ -54,6 +57,18 @@ impl Sealer {
     pub fn cancel_task(&self, volume_id: VolumeId) {
         if let Some(cancellation) = self.cancellations.lock().get(&volume_id) {
             cancellation.cancel();
+        }
+    }
+
+    /// Waits until a stored version has all of `prefix`.
+    pub async fn wait_for_version(&self, volume_id: VolumeId, prefix: VolumePrefix) -> StoreResult<Arc<StoredVersion>> {
+        loop {
+            let (progress, replicas) = (self.commit_progress.notified(), self.context.replicas.clone());
+            let volume = run_blocking(move || replicas.get_volume(volume_id)).await?;
+            match volume.as_ref().and_then(|volume| volume.find_version_with(&prefix)) {
+                Some(version) if version.chunk_count() >= prefix.chunk_count => return Ok(version.clone()),
+                _ => progress.await,
+            }
         }
     }
 

@@ -59,6 +59,8 @@ pub(crate) struct Sealer {
     presealed_pieces: Mutex<PresealedPieces>,
     /// Notifies its waiters whenever pieces have been presealed.
     presealing_progress: tokio::sync::Notify,
+    /// Notifies its waiters whenever a job has committed a version.
+    commit_progress: tokio::sync::Notify,
     preseal_trees: Mutex<PresealTrees>,
     presealed_files: Mutex<PresealedFiles>,
     /// One token for each running job.
@@ -85,6 +87,7 @@ impl Sealer {
             holder,
             presealed_pieces: Mutex::default(),
             presealing_progress: Default::default(),
+            commit_progress: Default::default(),
             preseal_trees: Mutex::default(),
             presealed_files: Mutex::default(),
             cancellations: Mutex::default(),

@@ -8,6 +8,7 @@ use tokio::time::Instant;
 use zinvault_holder::attestation::PresealPath;
 use zinvault_ledger::chunk_proof::ChunkProof;
 use zinvault_ledger::ids::DealId;
+use zinvault_ledger::preseal::compute_presealed_root;
 use zinvault_seal::Hash;
 use zinvault_seal::merkle::MerkleTree;
 
@@ -49,7 +50,7 @@ pub(super) struct PresealTrees {
 impl PresealTrees {
     /// Keeps `tree`, and returns its root.
     pub fn add_tree(&mut self, tree: PresealTree) -> Hash {
-        let root = tree.tree.compute_root();
+        let root = compute_presealed_root(&tree.tree.compute_root(), tree.tree.leaf_count());
         self.by_root.entry(root).or_insert_with(|| {
             self.leaf_count += tree.tree.leaf_count();
             self.roots.push_back((root, Instant::now()));
@@ -69,6 +70,13 @@ impl PresealTrees {
         while let Some((root, _)) = self.roots.pop_front_if(|(_, time)| should_remove(self.leaf_count, *time)) {
             self.leaf_count -= self.by_root.remove(&root).map_or(0, |removed| removed.tree.leaf_count());
         }
+    }
+
+    /// Lists the leaves of the trees of `roots`, if they are `leaf_count` in all.
+    pub fn list_leaves(&self, roots: &[Hash], leaf_count: u64) -> Option<Vec<Vec<Hash>>> {
+        let trees: Vec<_> = roots.iter().map(|root| Some(&self.by_root.get(root)?.tree)).collect::<Option<_>>()?;
+        let is_complete = trees.iter().map(|tree| tree.leaf_count()).sum::<u64>() == leaf_count;
+        is_complete.then(|| trees.iter().map(|tree| tree.leaves().to_vec()).collect())
     }
 
     /// Builds the path from the chunk of `proof` to the first of `roots` that covers it.

@@ -15,7 +15,7 @@ use zinvault_holder::attestation::PresealPath;
 use zinvault_holder::sealing::{SealerRole, WorkClass, find_preseal_timeout_ms};
 use zinvault_ledger::chunk_proof::ChunkProof;
 use zinvault_ledger::deal::Deal;
-use zinvault_ledger::ids::DealId;
+use zinvault_ledger::ids::{DealId, VolumeId};
 use zinvault_ledger::preseal::PRESEALING_SALT;
 use zinvault_seal::{CHUNK_LENGTH, Hash, SealKey, count_chunks};
 use zinvault_store::replica::SealedChunks;
@@ -26,8 +26,9 @@ use super::part::{PART_CHUNK_COUNT, Part};
 use super::pool::IdleClass;
 use super::preseal_trees::PresealTree;
 
-pub(super) const PIECE_CHUNK_COUNT: u64 = PART_CHUNK_COUNT as u64;
-pub(super) const PIECE_LENGTH: usize = PART_CHUNK_COUNT * CHUNK_LENGTH;
+/// A piece with a ticket is sealed again as a whole. These many chunks fill the kernel's lanes.
+pub(super) const PIECE_CHUNK_COUNT: u64 = 32;
+pub(super) const PIECE_LENGTH: usize = PIECE_CHUNK_COUNT as usize * CHUNK_LENGTH;
 /// Above this many chunks in memory, further files are not presealed. A volume at its rate limit adds them in 5 s.
 const MAX_CHUNK_COUNT: u64 = 64 << 10;
 /// A piece whose deal no block has recorded is dropped after between one and two times this many time units.
@@ -36,13 +37,14 @@ const LIFETIME_UNITS: u32 = 2;
 /// A deal, and the index in its file of a piece's first chunk.
 type PieceId = (DealId, u64);
 
-/// A holder's pieces precede a standby's, and each kind is in the order of arrival.
-type QueueKey = (SealerRole, u64);
+/// Whether no acknowledgement waits for a piece, and its number in the order of arrival.
+type QueueKey = (bool, u64);
 
 struct Piece {
     /// Its key in [`PresealedPieces::queue`], where it stays until a thread takes it.
     queue_key: QueueKey,
     arrival_time: Instant,
+    deadline: Option<Instant>,
     chunk_count: u64,
     sealed: Option<SealedChunks>,
 }
@@ -59,17 +61,17 @@ pub(super) struct PresealedPieces {
 }
 
 impl PresealedPieces {
-    fn add_file(&mut self, role: SealerRole, deal: &Deal, key: SealKey, content: &Bytes) {
+    fn add_file(&mut self, deal: &Deal, key: SealKey, content: &Bytes, deadline: Option<Instant>) {
         if self.chunk_count + count_chunks(deal.size) > MAX_CHUNK_COUNT {
             return;
         }
         let (deal_id, arrival_time) = (deal.compute_id(), Instant::now());
         for start in (0..content.len().max(1)).step_by(PIECE_LENGTH) {
-            let (id, queue_key) = ((deal_id, (start / CHUNK_LENGTH) as u64), (role, self.next_sequence));
+            let (id, queue_key) = ((deal_id, (start / CHUNK_LENGTH) as u64), (deadline.is_none(), self.next_sequence));
             if let Entry::Vacant(entry) = self.pieces.entry(id) {
                 let bytes = content.slice(start..content.len().min(start + PIECE_LENGTH));
                 let chunk_count = count_chunks(bytes.len() as u64);
-                entry.insert(Piece { queue_key, arrival_time, chunk_count, sealed: None });
+                entry.insert(Piece { queue_key, arrival_time, deadline, chunk_count, sealed: None });
                 self.queue.insert(queue_key, (id, key, bytes));
                 (self.next_sequence, self.chunk_count) = (self.next_sequence + 1, self.chunk_count + chunk_count);
             }
@@ -84,10 +86,10 @@ impl PresealedPieces {
         piece.sealed
     }
 
-    /// Returns the arrival time of the next queued piece, if that is a holder's.
-    fn find_next_urgent_arrival(&self) -> Option<Instant> {
-        let (_, (id, ..)) = self.queue.first_key_value().filter(|((role, _), _)| *role == SealerRole::Holder)?;
-        Some(self.pieces.get(id)?.arrival_time)
+    /// Returns until when an acknowledgement waits for the next queued piece.
+    fn find_next_deadline(&self) -> Option<Instant> {
+        let (_, (id, ..)) = self.queue.first_key_value()?;
+        self.pieces.get(id)?.deadline
     }
 
     /// Takes the oldest queued pieces that fill a part, and returns it with each one's id and number of chunks.
@@ -112,24 +114,45 @@ impl PresealedPieces {
 }
 
 impl Sealer {
-    /// Starts to preseal those of `files` for which that is useful.
+    /// Starts to preseal those of `files` for which that is useful, on idle threads.
     pub fn preseal_small_files(self: &Arc<Self>, role: SealerRole, files: &[VerifiedSmallFile]) {
-        let mut presealed = self.presealed_pieces.lock();
-        for file in files.iter().filter(|file| self.should_preseal(role, file.deal().size)) {
-            presealed.add_file(role, file.deal(), self.derive_deal_key(file.deal()), file.content());
-        }
-        self.start_workers(&mut presealed, true);
-        self.start_workers(&mut presealed, false);
+        self.queue_files(role, files, None);
     }
 
     /// Preseals `files` as a holder, and returns the root for their acknowledgement if it is ready in time.
-    pub async fn build_presealed_root(self: &Arc<Self>, files: &[VerifiedSmallFile]) -> Option<Hash> {
-        self.preseal_small_files(SealerRole::Holder, files);
-        let timeout = self.find_preseal_timeout().filter(|_| !files.is_empty())?;
-        // Behind a backlog, each acknowledgement would wait in vain.
-        let start_time = self.presealed_pieces.lock().find_next_urgent_arrival().unwrap_or_else(Instant::now);
-        let tree = tokio::time::timeout_at(start_time + timeout, self.collect_leaves(files)).await.ok()??;
+    pub async fn build_presealed_root(
+        self: &Arc<Self>,
+        volume_id: VolumeId,
+        files: &[VerifiedSmallFile],
+    ) -> Option<Hash> {
+        let timeout_ms =
+            find_preseal_timeout_ms(&self.context.chain.get_view(), volume_id).filter(|_| !files.is_empty());
+        let deadline = timeout_ms.map(|timeout_ms| Instant::now() + Duration::from_millis(timeout_ms));
+        // Behind a backlog, each acknowledgement would wait in vain, so the earliest deadline applies.
+        let deadline = self.queue_files(SealerRole::Holder, files, deadline).unwrap_or(deadline?).min(deadline?);
+        let tree = tokio::time::timeout_at(deadline, self.collect_leaves(files)).await.ok()??;
         Some(self.preseal_trees.lock().add_tree(tree))
+    }
+
+    /// Returns the deadline of the first queued piece.
+    fn queue_files(
+        self: &Arc<Self>,
+        role: SealerRole,
+        files: &[VerifiedSmallFile],
+        deadline: Option<Instant>,
+    ) -> Option<Instant> {
+        let mut presealed = self.presealed_pieces.lock();
+        for file in files.iter().filter(|file| self.should_preseal(role, file.deal().size)) {
+            presealed.add_file(file.deal(), self.derive_deal_key(file.deal()), file.content(), deadline);
+        }
+        self.start_workers(&mut presealed, true);
+        self.start_workers(&mut presealed, false);
+        presealed.find_next_deadline()
+    }
+
+    /// Lists the leaves under each of the presealed `roots`, if they are `leaf_count` in all.
+    pub fn list_presealed_leaves(&self, roots: &[Hash], leaf_count: u64) -> Option<Vec<Vec<Hash>>> {
+        self.preseal_trees.lock().list_leaves(roots, leaf_count)
     }
 
     /// Builds, for each of `proofs`, the path of its chunk to one of the presealed `roots`.
@@ -138,16 +161,12 @@ impl Sealer {
         proofs.iter().map(|proof| trees.build_path(roots, proof)).collect()
     }
 
-    fn find_preseal_timeout(&self) -> Option<Duration> {
-        find_preseal_timeout_ms(&self.context.chain.get_view()).map(Duration::from_millis)
-    }
-
     /// Waits for all pieces of `files`. Returns `None` if one is not being presealed.
     async fn collect_leaves(&self, files: &[VerifiedSmallFile]) -> Option<PresealTree> {
         let mut tree = PresealTree::default();
         for deal in files.iter().map(VerifiedSmallFile::deal) {
             let deal_id = deal.compute_id();
-            for first_index in (0..count_chunks(deal.size)).step_by(PART_CHUNK_COUNT) {
+            for first_index in (0..count_chunks(deal.size)).step_by(PIECE_CHUNK_COUNT as usize) {
                 loop {
                     let progress = self.presealing_progress.notified();
                     if let Some(sealed) = &self.presealed_pieces.lock().pieces.get(&(deal_id, first_index))?.sealed {
@@ -162,12 +181,13 @@ impl Sealer {
 
     /// Adds workers up to one for each thread and queued piece.
     fn start_workers(self: &Arc<Self>, presealed: &mut PresealedPieces, is_urgent: bool) {
-        let arrival = presealed.find_next_urgent_arrival().zip(self.find_preseal_timeout());
-        if is_urgent && arrival.is_none_or(|(arrival_time, timeout)| timeout <= arrival_time.elapsed()) {
+        if is_urgent && presealed.find_next_deadline().is_none_or(|deadline| deadline <= Instant::now()) {
             return;
         }
         let worker_count = &mut presealed.worker_counts[usize::from(is_urgent)];
-        for _ in 0..(self.pool.thread_count() - *worker_count).min(presealed.queue.len()) {
+        for _ in 0..(self.pool.thread_count() - *worker_count)
+            .min(presealed.queue.len().div_ceil(PART_CHUNK_COUNT / PIECE_CHUNK_COUNT as usize))
+        {
             *worker_count += 1;
             let sealer = Arc::downgrade(self);
             let work = move || drop(sealer.upgrade().inspect(|sealer| sealer.preseal_next_part(is_urgent)));
@@ -228,9 +248,9 @@ mod tests {
         for sequence in 0..100 {
             let (account_id, file_id, sha256, size) = (AccountId([0; 32]), Hash::ZERO, Hash::ZERO, 1 << 20);
             let deal = Deal { account_id, file_id, sha256, size, sequence, expiry_tick: 0, catalog_entry: None };
-            (0..2).for_each(|_| presealed.add_file(SealerRole::Holder, &deal, key, &content));
+            (0..2).for_each(|_| presealed.add_file(&deal, key, &content, None));
         }
-        assert_eq!((presealed.chunk_count, presealed.queue.len() as u64), (MAX_CHUNK_COUNT, 64 * 8));
+        assert_eq!((presealed.chunk_count, presealed.queue.len() as u64), (MAX_CHUNK_COUNT, 64 * 32));
         presealed.remove_older_pieces(Instant::now() + Duration::from_secs(1));
         assert_eq!((presealed.chunk_count, presealed.pieces.len(), presealed.queue.len()), (0, 0, 0));
     }

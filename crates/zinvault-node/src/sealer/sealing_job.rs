@@ -187,6 +187,7 @@ impl SealingJob {
                 }
             }
             if let Some(version) = self.commit_version(&base, writer, plan.clone(), written_count).await? {
+                self.sealer.commit_progress.notify_waiters();
                 let (deal_count, chunk_count) = (version.deals().deal_count(), version.chunk_count());
                 let (sealer, sealed_version, previous_chunk_count) =
                     (self.sealer.clone(), version.clone(), base.chunk_count);

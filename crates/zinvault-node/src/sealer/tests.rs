@@ -89,7 +89,7 @@ async fn only_the_pieces_with_tickets_are_sealed_after_the_block() {
     }
     fixture.sealer.preseal_small_files(SealerRole::Holder, &files);
     fixture.sealer.wait_for_presealing().await;
-    let roots = vec![fixture.sealer.build_presealed_root(&files).await.unwrap()];
+    let roots = vec![fixture.sealer.build_presealed_root(fixture.volume_id, &files).await.unwrap()];
     let challenge = Hash([1; 32]);
     let (Progress { version, .. }, sealed_count) = fixture.seal_fork(&Vec::from_iter(&uploads), challenge).await;
     // The 512 tickets end in the third file's fourth piece, and the file of five chunks was not presealed.

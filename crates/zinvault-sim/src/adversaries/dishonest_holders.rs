@@ -171,6 +171,15 @@ impl Actor for DishonestHolders {
                     }
                 }
             }
+            // Only ordinary checks make a member attest.
+            Action::RunAppendCheck { check, .. } if self.find_strategy(index) == Some(HolderStrategy::NeverAttest) => {
+                world.schedule_holder_event(
+                    index,
+                    0,
+                    Event::AppendCheckFinished { check: check.clone(), result: None },
+                );
+                return None;
+            }
             Action::RunSpotCheck { check, .. } if !self.filter_check(world, index, check) => return None,
             Action::Ingest(IngestAction::SendOffer { offer, requests, .. })
                 if self.find_mixed_volume(world, index, offer.volume_id).is_some() =>

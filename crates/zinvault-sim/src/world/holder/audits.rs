@@ -17,8 +17,8 @@ use crate::world::{NodeIndex, StreamKind, World};
 /// The rate at which a disk is scanned, which is 200 MB/s.
 const SCAN_BYTES_PER_MS: u64 = 200_000;
 /// The time to read the chunk proofs of one check or answer.
-const PROOF_READ_MS: u64 = 3;
-const PROOF_BYTES: u64 = 1_700;
+pub(super) const PROOF_READ_MS: u64 = 3;
+pub(super) const PROOF_BYTES: u64 = 1_700;
 const PRESEAL_PATH_BYTES: u64 = 340;
 const ANNOUNCEMENT_BYTES: u64 = 100;
 

@@ -103,9 +103,9 @@ impl World {
     pub(super) fn perform_ingest_action(&mut self, index: NodeIndex, action: IngestAction) {
         let Some(process) = self.get_holder_process(index) else { return };
         match action {
-            IngestAction::StageUploads { group_id, upload_ids } => {
+            IngestAction::StageUploads { group_id, volume_id, upload_ids } => {
                 let deals = Vec::from_iter(upload_ids.iter().map(|upload_id| process.uploads[upload_id].deal));
-                let (delay_ms, presealed_root) = self.build_presealed_root(index, &deals);
+                let (delay_ms, presealed_root) = self.build_presealed_root(index, volume_id, &deals);
                 let event = Event::Ingest(IngestEvent::UploadsStaged { group_id, result: Ok(presealed_root) });
                 self.schedule_holder_event(index, STAGING_DURATION_MS.max(delay_ms), event);
             }
@@ -208,7 +208,7 @@ impl World {
             let accepted = offer.deals.iter().zip(&deal_ids).filter_map(|(keyed, deal_id)| deal_id.and(Some(*keyed)));
             let accepted = DealOffer { deals: accepted.collect(), ..*offer };
             self.nodes[index].disk.files.staged_deals.extend(accepted.deals.iter().map(|keyed| keyed.deal.sequence));
-            let (delay_ms, presealed_root) = self.build_presealed_root(index, &accepted.deals);
+            let (delay_ms, presealed_root) = self.build_presealed_root(index, offer.volume_id, &accepted.deals);
             duration_ms = duration_ms.max(delay_ms);
             self.forward_to_standbys(index, &sender_key, &accepted);
             let acknowledgement = self.call_holder(index, |holder, now_ms| {

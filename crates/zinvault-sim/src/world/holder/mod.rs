@@ -1,5 +1,6 @@
 //! Drives each operator's [`Holder`]. It models how long the holder's actions take, and makes no decision.
 
+mod append_checks;
 mod audits;
 mod ingest;
 mod parity;
@@ -19,6 +20,7 @@ use zinvault_ledger::batch::{Batch, VerifiedBatch};
 use zinvault_ledger::crypto::{PublicKey, SigningDigest};
 use zinvault_ledger::records::KeyedSignature;
 
+use self::append_checks::{AppendProver, AppendRequest};
 use self::ingest::{OfferRequest, PendingUpload};
 use self::pool::SealingPool;
 use self::presealing::Presealing;
@@ -39,6 +41,7 @@ pub(super) struct HolderProcess {
     timeout_ms: Option<u64>,
     pool: SealingPool,
     presealing: Presealing,
+    append_prover: AppendProver,
     uploads: BTreeMap<UploadId, PendingUpload>,
 }
 
@@ -52,6 +55,8 @@ pub(super) enum HolderInput {
         sender: NodeIndex,
         offer: DealOffer,
     },
+    /// Without a request, the waiting ones are considered again.
+    AppendRequest(Option<Box<AppendRequest>>),
     Event(Box<HolderEvent>),
 }
 
@@ -108,6 +113,7 @@ impl World {
             HolderInput::PoolStep => self.handle_pool_step(index),
             HolderInput::Offer(request) => self.receive_offer(index, *request),
             HolderInput::StandbyCopy { sender, offer } => self.receive_standby_copy(index, sender, &offer),
+            HolderInput::AppendRequest(request) => self.answer_append_requests(index, request.map(|it| *it)),
             HolderInput::Event(event) => self.deliver_holder_event(index, *event),
         }
     }
@@ -128,6 +134,7 @@ impl World {
                 timeout_ms: None,
                 pool: SealingPool::default(),
                 presealing: Presealing::new(now_ms, node.sealing_rate / 1_000),
+                append_prover: AppendProver::default(),
                 uploads: BTreeMap::new(),
             }
         });
@@ -167,6 +174,7 @@ impl World {
                 self.announce_version(index, volume_id, &holder_id, version)
             }
             Action::RunSpotCheck { check, timeout_ms } => self.run_spot_check(index, check, timeout_ms),
+            Action::RunAppendCheck { check, timeout_ms } => self.run_append_check(index, check, timeout_ms),
             Action::BuildAnswer { volume_id, obligation } => self.build_answer(index, volume_id, &obligation),
             Action::FindVersions(mut versions) => {
                 versions.retain(|(_, version)| !self.nodes[index].disk.files.has_version(version));

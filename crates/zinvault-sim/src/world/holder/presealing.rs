@@ -1,10 +1,13 @@
 //! The files that a node seals between their arrival and their block, with the rate that its tasks leave.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 
+use zinvault_consensus::ChainView;
 use zinvault_holder::ingest::get_max_inline_size;
 use zinvault_holder::sealing::{SealerRole, find_preseal_timeout_ms, should_preseal};
 use zinvault_ledger::codec::hash_value;
+use zinvault_ledger::ids::VolumeId;
 use zinvault_ledger::records::KeyedDeal;
 use zinvault_seal::Hash;
 
@@ -15,7 +18,7 @@ const LIFETIME_UNITS: u64 = 3;
 
 struct PresealedFile {
     arrival_ms: u64,
-    /// Whether the node is a holder of it, and an acknowledgement may wait for it.
+    /// Whether an acknowledgement waits for it.
     is_urgent: bool,
     size: u64,
     sealed_bytes: u64,
@@ -57,6 +60,10 @@ impl Presealing {
 
 impl World {
     pub(super) fn preseal_files(&mut self, index: NodeIndex, role: SealerRole, deals: &[KeyedDeal]) {
+        self.queue_files(index, role, deals, false);
+    }
+
+    fn queue_files(&mut self, index: NodeIndex, role: SealerRole, deals: &[KeyedDeal], is_urgent: bool) {
         let (now_ms, parameters) = (self.now_ms(), self.config.parameters.clone());
         let Some(presealing) = self.get_holder_process(index).map(|process| &mut process.presealing) else { return };
         presealing.count_progress(now_ms);
@@ -64,7 +71,6 @@ impl World {
         for deal in deals.iter().map(|keyed| keyed.deal).filter(|deal| should_preseal(&parameters, role, deal.size)) {
             presealing.files.entry(deal.sequence).or_insert_with(|| {
                 presealing.queue.push_back(deal.sequence);
-                let is_urgent = role == SealerRole::Holder && !parameters.is_bulk_file(deal.size);
                 PresealedFile { arrival_ms: now_ms, is_urgent, size: deal.size, sealed_bytes: 0 }
             });
         }
@@ -73,22 +79,25 @@ impl World {
     }
 
     /// Preseals `deals` as a holder. Returns how long their acknowledgement waits for that, and the root that it carries.
-    pub(super) fn build_presealed_root(&mut self, index: NodeIndex, deals: &[KeyedDeal]) -> (u64, Option<Hash>) {
-        self.preseal_files(index, SealerRole::Holder, deals);
+    pub(super) fn build_presealed_root(
+        &mut self,
+        index: NodeIndex,
+        volume_id: VolumeId,
+        deals: &[KeyedDeal],
+    ) -> (u64, Option<Hash>) {
+        let is_inline =
+            |view: &&Arc<ChainView>| deals.iter().all(|it| it.deal.size <= get_max_inline_size(&view.tip.state));
+        let timeout_ms =
+            self.nodes[index].get_view().filter(is_inline).and_then(|it| find_preseal_timeout_ms(it, volume_id));
+        self.queue_files(index, SealerRole::Holder, deals, timeout_ms.is_some());
         let (now_ms, node) = (self.now_ms(), &self.nodes[index]);
-        let Some(view) = node.get_view().cloned() else { return (0, None) };
         let root = hash_value("simulated-preseal", &(index as u64, deals));
         if node.sealing_log.fakes_preseals {
-            return (0, find_preseal_timeout_ms(&view).map(|_| root));
+            return (0, timeout_ms.map(|_| root));
         }
-        // A holder's files share the threads with its running tasks.
+        // Urgent files share the threads with the running tasks.
         let min_bytes_per_ms = node.sealing_rate / 2_000;
-        let is_inline = deals.iter().all(|keyed| keyed.deal.size <= get_max_inline_size(&view.tip.state));
-        let (Some(timeout_ms), Some(process)) =
-            (find_preseal_timeout_ms(&view).filter(|_| is_inline), self.get_holder_process(index))
-        else {
-            return (0, None);
-        };
+        let Some((timeout_ms, process)) = timeout_ms.zip(self.get_holder_process(index)) else { return (0, None) };
         let Presealing { files, queue, bytes_per_ms, .. } = &process.presealing;
         if !deals.iter().all(|keyed| files.contains_key(&keyed.deal.sequence)) {
             return (0, None);

@@ -142,6 +142,7 @@ impl World {
         let replica_root = (ticket.and_then(|ticket| compute_ticket_root(&ticket, sealed_chunk_count)))
             .unwrap_or_else(|| hash_value("simulated-replica", &(index as u64, target, sealed_chunk_count, salt)));
         let version = ReplicaVersion { replica_root, sealed_chunk_count, prefix: target };
+        self.record_provable_version(index, volume_id, &version);
         self.nodes[index].sealing_log.record_version(volume_id, replica_root, sealed_chunk_count);
         let files = &mut self.nodes[index].disk.files;
         files.replica_roots.insert(replica_root);
