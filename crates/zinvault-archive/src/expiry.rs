@@ -90,8 +90,7 @@ impl Archive {
     pub async fn find_expiries(&self, view: &View, end_ms: u64) -> Result<Expiries, ArchiveError> {
         let (rules, mut cursor, mut files) = (view.read_renewal_rules().await, view.list_files(), Vec::new());
         let (mut unlisted_ids, mut expiries) = (self.list_receipt_file_ids().await?, Expiries::default());
-        // The renewal of a killed run protects no path until its commit.
-        let (now_ms, published_view) = (get_current_time_ms(), self.catalog()?.build_published_view(view));
+        let now_ms = get_current_time_ms();
         while let Some(file) = cursor.read_file().await.or_else(|| unlisted_ids.first().map(|&id| id.into())) {
             unlisted_ids.remove(&file.file_id);
             let expires_at_ms = file.get_latest_deal().map_or(0, |deal| deal.expires_at_ms);
@@ -99,8 +98,7 @@ impl Archive {
                 let (path, is_renewed) = (file.get_latest_path().map(Path::to_owned), rules.is_renewed(&file));
                 files.push(OwnedFile { file_id: file.file_id, size: file.size, path, expires_at_ms, is_renewed });
             } else if let Some(old_expiry_ms) = find_ending_term(&file, now_ms, end_ms)
-                && !(view.is_listed_until(&file, expires_at_ms).await
-                    && published_view.is_listed_until(&file, expires_at_ms).await)
+                && !view.is_listed_until(&file, expires_at_ms).await
             {
                 let (file_id, path) = (file.file_id, file.get_latest_path().map(Path::to_owned));
                 let file = OwnedFile { file_id, size: file.size, path, expires_at_ms: old_expiry_ms, is_renewed: true };

@@ -131,7 +131,7 @@ impl Archive {
         Ok(())
     }
 
-    /// Fails unless receipts and catalog changes can be written to the local disk. Call it before paying.
+    /// Fails unless receipts and the catalog's cache can be written to the local disk. Call it before paying.
     pub fn check_directories(&self) -> Result<(), ArchiveError> {
         let catalog_directory = self.client.get_catalog_directory(&self.account.id);
         for directory in self.receipts.list_directories().into_iter().chain(catalog_directory) {

@@ -7,9 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use futures::StreamExt;
-use zinvault_catalog::{
-    Attributes, Catalog, Change, Entry, Naming, Origin, View, Write, compute_next_time, get_root_name,
-};
+use zinvault_catalog::{Attributes, Change, Entry, Naming, Origin, View, Write, get_root_name};
 use zinvault_client::FileDigest;
 use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::FileId;
@@ -47,13 +45,8 @@ fn get_base_name(path: &Path) -> OsString {
 /// Names each of `paths` by its last component. It adds a suffix such as `~2` if an earlier one of `paths` has that
 /// name, or if the name would hide files that came from another local path.
 ///
-/// If the catalog is incomplete, its readers repeat that check. Without catalog logs they cannot, so a new name fails.
-pub(super) async fn select_roots(
-    scan: &Scan,
-    paths: &[PathBuf],
-    catalog: &Catalog,
-    view: &View,
-) -> Result<Vec<Root>, ArchiveError> {
+/// While the catalog is incomplete, it accepts only a name that has entries from the same local path.
+pub(super) async fn select_roots(scan: &Scan, paths: &[PathBuf], view: &View) -> Result<Vec<Root>, ArchiveError> {
     let (mut roots, mut used_names) = (Vec::new(), BTreeSet::new());
     for path in paths {
         let (base_root, mut candidate) = (build_root(path, None)?, None);
@@ -69,14 +62,17 @@ pub(super) async fn select_roots(
                 Overlap::None => candidate = candidate.or(Some(root)),
                 overlap => {
                     let is_established = overlap == Overlap::OwnEntries;
+                    if !is_established {
+                        view.check_complete()
+                            .map_err(|cause| ArchiveError::UnverifiedName { path: path.clone(), cause })?;
+                    }
                     let root = candidate.filter(|_| !is_established).unwrap_or(root);
                     if root.name != base_root.name {
                         let name = root.name.as_path();
                         tracing::warn!("listing {path:?} as {name:?}, since other files have its name; see --as");
                     }
                     used_names.insert(root.name.clone());
-                    let claim = catalog.claim_name(root.name.as_bytes(), root.origin);
-                    roots.push(Root { claim: Some(claim), ..root });
+                    roots.push(Root { claim: Some(Arc::default()), ..root });
                     break;
                 }
             }
@@ -155,8 +151,27 @@ pub(super) async fn has_other_shape(view: &View, path: &[u8]) -> bool {
 }
 
 /// Returns whether `entry` is from another local path than `root`, whose name the user has not chosen.
-pub(super) fn is_foreign(entry: &Entry, root: &Root) -> bool {
+fn is_foreign(entry: &Entry, root: &Root) -> bool {
     root.claim.is_some() && matches!(entry.attributes.origin, origin @ Origin::LocalPath(_) if origin != root.origin)
+}
+
+/// Returns whether listing `file_id` of `root` in place of `entry` would hide a file of another local path.
+pub(super) fn is_name_taken(entry: &Entry, file_id: FileId, root: &Root) -> bool {
+    entry.digest.file_id != file_id && is_foreign(entry, root)
+}
+
+/// Returns whether the directory `root` has no mark yet, and no entry that an earlier release may have named otherwise.
+pub(super) async fn needs_directory_mark(view: &View, root: &Root) -> bool {
+    if view.is_stored_directory(root.name.as_bytes()).await {
+        return false;
+    }
+    let mut entries = view.list_entries(&[root.name.as_bytes(), b"/"].concat());
+    while let Some(Entry { attributes, .. }) = entries.read_entry().await {
+        if attributes.origin == root.origin && !attributes.headers.contains_key(Attributes::ROOT_LENGTH_KEY) {
+            return false;
+        }
+    }
+    view.check_complete().is_ok()
 }
 
 /// Returns whether `entry` was stored from the local file that `root` has at its path, or from a directory between them.
@@ -196,9 +211,9 @@ fn is_default_name(name: &[u8], root: &Root) -> bool {
 
 /// Returns whether the entries below a file at `path` may be from an earlier release's `put --as PATH/NAME`.
 ///
-/// Only a confirmation shows that `root` was stored as a directory under its own name instead.
+/// Only a mark shows that `root` was stored as a directory under its own name instead.
 async fn may_hide_chosen_names(view: &View, path: &[u8], root: &Root) -> bool {
-    path == root.name.as_bytes() && !view.has_directory_confirmation(path).await
+    path == root.name.as_bytes() && !view.is_stored_directory(path).await
 }
 
 /// Returns whether `entry`, which has the origin of `root` and overlaps its name, was stored under that name.
@@ -236,7 +251,7 @@ pub(super) async fn describe_local_file(
         let entries = list_contradicted_entries(view, path).await;
         let is_ambiguous = !entries.is_empty() && may_hide_chosen_names(view, path, root).await;
         for entry in entries.into_iter().filter(|entry| is_from_earlier_shape(entry, path, root, is_ambiguous)) {
-            change.remove_entry(&entry.path, compute_next_time(Some(entry.modified_at_ms)));
+            change.remove_entry(&entry.path);
         }
         old_entry = view.find_entry(path).await;
     }
@@ -244,37 +259,26 @@ pub(super) async fn describe_local_file(
     change
 }
 
-/// Builds the write that lists `file_id` at `path`, and returns it with the entry that it replaces.
-///
-/// It has a guard, so that it replaces no later change if it is saved after its process has ended.
-pub(super) async fn build_local_write(
+/// Builds the write that lists `file_id` at `path`, which has `old_entry` in `view`.
+pub(super) fn build_local_write(
     view: &View,
     path: Option<&ArchivePath>,
+    old_entry: Option<&Entry>,
     file_id: FileId,
     root: &Root,
-) -> (Write, Option<Entry>) {
-    let (old_entry, guard) = match path {
-        Some(path) => view.find_entry_with_state_guard(path.as_bytes()).await,
-        None => (None, None),
-    };
-    // A failed guard is retried, so the write counts as unconditional against an entry that is saved late.
-    let accepted_at_ms = path.map(|_| zinvault_catalog::compute_next_time(None));
-    (Write { guard, accepted_at_ms, ..build_naming(path, old_entry.as_ref(), file_id, root).into() }, old_entry)
-}
-
-/// Returns whether `write` would change nothing in `view`.
-pub(super) async fn is_listed(view: &View, write: &Write, deal: &DealEntry) -> bool {
-    view.has_upload(deal, &write.naming.clone().unwrap_or_default()).await
+) -> Write {
+    Write { guard: path.map(|_| view.get_guard()), ..build_naming(path, old_entry, file_id, root).into() }
 }
 
 #[cfg(test)]
 mod tests {
-    use zinvault_catalog::PutPaths;
+    use zinvault_catalog::Catalog;
     use zinvault_catalog::memory_store::MemoryStore;
     use zinvault_client::{AccountKey, Network};
     use zinvault_ledger::crypto::Keyring;
 
     use super::*;
+    use crate::put::listing::{SavedFile, describe_files};
 
     fn open_catalog() -> Catalog {
         let account = AccountKey::new(Keyring::from_seed(&[1; 32]), None);
@@ -291,21 +295,23 @@ mod tests {
     async fn list_file(catalog: &Catalog, local_path: &Path, root_name: &str, path: &str) {
         let root = build_root(local_path, ArchivePath::new(root_name.into()).ok()).unwrap();
         let (view, path) = (catalog.fetch_view().await.unwrap(), ArchivePath::new(path.into()).unwrap());
-        let (deal, mut paths) = (MemoryStore::build_deal(1), PutPaths::new(catalog));
-        let change = describe_local_file(&view, &deal, Some(&path), &root).await;
-        paths.add_file(path.as_bytes(), deal.file_id, &change);
-        catalog.apply_change(change).await.unwrap();
-        let prefix = if path == root.name { root_name.to_owned() } else { format!("{root_name}/") };
-        catalog.confirm_paths(&paths, &[prefix.into()]).await.unwrap();
+        let files =
+            [SavedFile { deal: MemoryStore::build_deal(1), path: Some(path), root: root.into(), expired_deal: None }];
+        write_change(catalog, describe_files(&view, &files, true).await).await;
     }
 
-    /// Lists a file at `path` as an earlier release does: without `ROOT_LENGTH_KEY` and without a confirmation.
+    async fn write_change(catalog: &Catalog, change: Change) {
+        assert!(catalog.apply_write(&catalog.begin_write(change.into()), None).await.unwrap());
+        catalog.fetch_view().await.unwrap();
+    }
+
+    /// Lists a file at `path` as an earlier release does: without `ROOT_LENGTH_KEY` and without a directory mark.
     async fn list_legacy_file(catalog: &Catalog, local_path: &Path, path: &str) -> Entry {
         let attributes = Attributes { origin: compute_origin(local_path), ..Attributes::default() };
         let (entry, mut change) =
             (Entry::new(path.into(), &MemoryStore::build_deal(1), attributes, 1), Change::default());
-        change.set_entry(&entry);
-        catalog.apply_change(change).await.unwrap();
+        change.repeat_entry(&entry);
+        write_change(catalog, change).await;
         entry
     }
 
@@ -337,7 +343,7 @@ mod tests {
         std::fs::write(&paths[0], "tuesday").unwrap();
         for name in ["backup/monday", "backup~2"] {
             list_file(&catalog, &paths[0], name, name).await;
-            let roots = select_roots(&build_scan(), &paths, &catalog, &catalog.get_local_view()).await.unwrap();
+            let roots = select_roots(&build_scan(), &paths, &catalog.get_local_view()).await.unwrap();
             assert_eq!(roots[0].name.as_path(), Path::new("backup~2"));
         }
     }
@@ -360,7 +366,7 @@ mod tests {
         for name in ["backup", "office/backup"] {
             let entry = list_legacy_file(&catalog, &paths[0], &format!("{name}/monday")).await;
             let view = catalog.fetch_view().await.unwrap();
-            let roots = select_roots(&build_scan(), &paths, &catalog, &view).await.unwrap();
+            let roots = select_roots(&build_scan(), &paths, &view).await.unwrap();
             list_file(&catalog, &paths[0], name, name).await;
             assert_eq!(catalog.get_local_view().find_entry(&entry.path).await, Some(entry));
             // In the second iteration, `backup` is an entry of the same local file.
@@ -384,8 +390,8 @@ mod tests {
         let attributes = Attributes { origin: Origin::Upload, content_type: Some("application/pdf".into()), headers };
         let entry = Entry::new("records/filing".into(), &MemoryStore::build_deal(file_number), attributes, 1);
         let mut change = Change::default();
-        change.set_entry(&entry);
-        catalog.apply_change(change).await.unwrap();
+        change.repeat_entry(&entry);
+        write_change(catalog, change).await;
         entry
     }
 
@@ -404,13 +410,13 @@ mod tests {
     }
 
     #[tokio::test]
-    #[should_panic(expected = "known issue: put gives an unchanged object a new time")]
+
     async fn local_file_keeps_the_time_of_an_object_with_its_bytes() {
         let catalog = open_catalog();
         let object = list_object(&catalog, 1).await;
         list_file(&catalog, Path::new("records"), "records", "records/filing").await;
         let time_ms = catalog.get_local_view().find_entry(&object.path).await.unwrap().modified_at_ms;
-        assert_eq!(time_ms, object.modified_at_ms, "known issue: put gives an unchanged object a new time");
+        assert_eq!(time_ms, object.modified_at_ms);
     }
 
     #[tokio::test]
@@ -430,9 +436,9 @@ mod tests {
         for name in ["a", "b", "c"] {
             let (path, digest) = (format!("records/{name}").into(), FileDigest::from_bytes(name.as_bytes()));
             let attributes = Attributes { origin: Origin::Manifest, ..Attributes::default() };
-            change.set_entry(&Entry { path, digest, modified_at_ms: 1, expires_at_ms: None, attributes });
+            change.repeat_entry(&Entry { path, digest, modified_at_ms: 1, expires_at_ms: None, attributes });
         }
-        catalog.apply_change(change).await.unwrap();
+        write_change(&catalog, change).await;
         let view = catalog.fetch_view().await.unwrap();
         for (files, expected) in [
             (&[("records/a", "a"), ("records/b", "b"), ("records/c", "edited")][..], "records"),
@@ -443,7 +449,7 @@ mod tests {
             for (path, content) in files {
                 zinvault_fs::replace_file(&directory.path().join(path), content.as_bytes(), 0o600).unwrap();
             }
-            let roots = select_roots(&scan, &[directory.path().join("records")], &catalog, &view).await.unwrap();
+            let roots = select_roots(&scan, &[directory.path().join("records")], &view).await.unwrap();
             assert_eq!(roots[0].name.as_bytes(), expected.as_bytes(), "{files:?}");
         }
     }

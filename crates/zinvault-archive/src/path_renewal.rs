@@ -1,4 +1,4 @@
-//! Renews a file for a new path, if the balance covers that renewal and all concurrent ones with their commits.
+//! Renews a file for a new path, if the balance covers that renewal and all concurrent ones with their entries.
 
 use std::time::Duration;
 

@@ -3,8 +3,7 @@
 //! Run again, it skips readable files with a valid local receipt, and the upload's own look-up finds the deals that
 //! were paid for without a receipt reaching the disk.
 
-mod confirmation;
-mod logged;
+pub(crate) mod listing;
 mod receipts;
 
 use std::collections::HashSet;
@@ -15,29 +14,25 @@ use std::time::Duration;
 
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, SetOnce};
+use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
-use zinvault_catalog::{Catalog, CatalogClient, Change, Entry, PendingWrite, PutPaths, View};
+use zinvault_catalog::{Catalog, CatalogClient, PendingWrite};
 use zinvault_client::receipt::{Receipt, ReceiptForm};
 use zinvault_client::{ClientError, Content, UploadRequest};
-use zinvault_ledger::deal::DealEntry;
 
-use super::naming::{build_root, describe_local_file, has_other_shape, select_roots};
+use self::listing::{FILES_PER_WRITE, SavedFile};
+use super::naming::{build_root, has_other_shape, select_roots};
 use super::put_progress::FileProgress;
 use super::scan::{Root, Scan, ScanTotals, ScannedContent, ScannedFile};
 use super::{Archive, ArchiveError, ArchivePath, IoContext, PutProgress, run_blocking};
 
 /// Bounds the memory of a run. It allows 120,000 files a minute with receipts after 12 s, and 17,000 after 82 s.
 const MAX_PENDING_FILES: usize = 24_000;
-/// The files that are being listed. They share one sync of the disk.
-const MAX_CONCURRENT_LISTINGS: usize = 256;
 /// The stored files that are being read back. Each holds one segment.
 const MAX_CONCURRENT_READS: usize = 64;
 const MAX_UNSENT_FILES: usize = 1024;
-/// A run with more catalog records, three for each file, publishes them in several commits.
-pub(super) const MAX_UNPUBLISHED_RECORDS: usize = 90_000;
-/// A run of up to this many files and no directory lists them in the catalog log. Any other run commits.
-const MAX_LOGGED_FILES: usize = 32;
+/// A run of up to this many files and no directory attaches each name to its file's deal.
+const MAX_ATTACHED_ENTRIES: usize = 32;
 /// A file's timeout grows by its size over this rate, in bytes a second.
 const MIN_STORE_RATE: u64 = 500_000;
 
@@ -81,10 +76,9 @@ pub struct PutSummary {
 struct Run {
     archive: Archive,
     catalog: Arc<Catalog>,
-    uses_log: bool,
-    confirms_paths: bool,
-    /// The paths of the current pass.
-    paths: Mutex<PutPaths>,
+    attaches_entries: bool,
+    /// Unset if the run changes nothing, and the account cannot pay for an entry that says so.
+    keeps_paths: bool,
     options: PutOptions,
     progress: PutProgress,
     report_file: Box<dyn Fn(FileReport) + Send + Sync>,
@@ -94,7 +88,6 @@ struct Run {
     is_repeating: AtomicBool,
     read_permits: Semaphore,
     replaced_count: AtomicU64,
-    listing_permits: Semaphore,
 }
 
 impl Archive {
@@ -110,32 +103,31 @@ impl Archive {
     ) -> Result<PutSummary, ArchiveError> {
         zinvault_fs::create_directory(self.receipts.directory()).with_path("create", self.receipts.directory())?;
         let catalog = self.catalog()?;
-        apply_timeout(options.timeout, catalog.finish_adopted_commit()).await?;
+        apply_timeout(options.timeout, catalog.publish_changes()).await?;
         let (mut scan, totals) = self.prepare_scan(paths, options).await?;
-        let uses_log = self.uses_log(&scan).await?;
-        let confirms_paths = self.check_run_can_finish(&scan, &totals, options, uses_log).await?;
+        let attaches_entries = self.attaches_entries(&scan).await?;
+        let keeps_paths = self.check_run_can_finish(&scan, &totals, options, attaches_entries).await?;
         progress.set_totals(totals.file_count, totals.byte_count);
         let run = Arc::new(Run {
             archive: self.clone(),
             catalog: catalog.clone(),
-            uses_log,
-            confirms_paths,
-            paths: PutPaths::new(&catalog).into(),
+            attaches_entries,
+            keeps_paths,
+
             options: options.clone(),
             progress: progress.clone(),
             report_file: Box::new(report_file),
             replaced_count: AtomicU64::new(0),
-            listing_permits: Semaphore::new(MAX_CONCURRENT_LISTINGS),
+
             failed_paths: Mutex::default(),
             read_permits: Semaphore::new(MAX_CONCURRENT_READS),
             is_repeating: false.into(),
         });
         loop {
-            let end_signal = SetOnce::new();
-            tokio::join!(run.store_files(scan.clone(), &end_signal), run.publish_full_batches(&end_signal));
-            progress.0.lock().is_publishing_catalog = true;
-            run.publish_and_confirm(&scan).await?;
-
+            let (sender, mut receiver) = mpsc::channel(FILES_PER_WRITE);
+            let listing = run.list_files(futures::stream::poll_fn(move |context| receiver.poll_recv(context))).boxed();
+            let ((), result, ()) = tokio::join!(run.store_files(scan.clone(), sender), listing, run.absorb_listings());
+            result.map_err(|error| ArchiveError::Unpublished(error.into()))?;
             let revoked_roots = scan.roots.iter().filter(|root| root.is_revoked());
             let unlisted_paths = Vec::from_iter(revoked_roots.map(|root| root.path.clone()));
             if unlisted_paths.is_empty() {
@@ -144,7 +136,6 @@ impl Archive {
             run.is_repeating.store(true, Ordering::Relaxed);
             let result = self.prepare_scan(&unlisted_paths, options).await;
             (scan, _) = result.map_err(|error| ArchiveError::Unpublished(error.into()))?;
-            *run.paths.lock() = PutPaths::new(&catalog);
         }
         if let Err(error) = apply_timeout(options.timeout, catalog.compact_if_due()).await {
             tracing::warn!(%error, "the files are listed, but a later run must compact the catalog's log");
@@ -153,16 +144,16 @@ impl Archive {
         Ok(PutSummary { saved_count: counts.saved_count, failed_count: counts.failed_count, replaced_count })
     }
 
-    /// Call it after [`Archive::prepare_scan`], which reads the network's version.
-    pub(super) async fn uses_log(&self, scan: &Scan) -> Result<bool, ArchiveError> {
+    /// Returns whether the run of `scan` attaches its entries to its files' deals.
+    pub(super) async fn attaches_entries(&self, scan: &Scan) -> Result<bool, ArchiveError> {
         let view = self.catalog()?.get_local_view();
-        let mut uses_log = scan.roots.len() <= MAX_LOGGED_FILES;
+        let mut attaches_entries = scan.roots.len() <= MAX_ATTACHED_ENTRIES;
         for root in &scan.roots {
             // Deletions may not fit into an entry, and must wait until the file that causes them is stored.
-            uses_log = uses_log && !root.path.is_dir() && !has_other_shape(&view, root.name.as_bytes()).await;
+            attaches_entries =
+                attaches_entries && !root.path.is_dir() && !has_other_shape(&view, root.name.as_bytes()).await;
         }
-        // Only a complete catalog shows whether a guard has held.
-        Ok(uses_log && view.check_complete().is_ok())
+        Ok(attaches_entries)
     }
 
     pub(super) async fn prepare_scan(
@@ -175,7 +166,7 @@ impl Archive {
         let (scan, view) = (Scan::new(&excluded_paths, self.client.network()), self.catalog()?.fetch_view().await?);
         let root_paths = scan.remove_excluded_paths(paths, catalog_directory.as_deref().and_then(Path::parent));
         let roots = match &options.root_name {
-            None if options.store_manifest => select_roots(&scan, &root_paths, &*self.catalog()?, &view).await?,
+            None if options.store_manifest => select_roots(&scan, &root_paths, &view).await?,
             name => root_paths.iter().map(|path| build_root(path, name.clone())).collect::<Result<_, _>>()?,
         };
         let scan = Arc::new(scan.with_roots(roots));
@@ -208,17 +199,8 @@ struct PendingFile {
     content: ScannedContent,
 }
 
-async fn check_unchanged(file: &PendingFile) -> Result<(), ArchiveError> {
-    let (path, version) = (file.path.clone(), file.content.version);
-    if run_blocking(move || version.is_outdated(&path)).await {
-        let message = format!("it changed while its first {} bytes were being stored", file.content.digest.size);
-        return Err(std::io::Error::other(message)).with_path("store", &file.path);
-    }
-    Ok(())
-}
-
 impl Run {
-    async fn store_files(self: &Arc<Self>, scan: Arc<Scan>, end_signal: &SetOnce<()>) {
+    async fn store_files(self: &Arc<Self>, scan: Arc<Scan>, saved_files: mpsc::Sender<SavedFile>) {
         let (mut tasks, unsent_permits) = (JoinSet::new(), Arc::new(Semaphore::new(MAX_UNSENT_FILES)));
         let mut files = scan.hash_files(self.archive.receipts.clone());
         while let Some(ScannedFile { path, is_root, root, content }) = files.next().await
@@ -228,7 +210,7 @@ impl Run {
                 Ok(content) => {
                     let progress = FileProgress::new(&self.progress, content.digest.size, permit);
                     let file = Box::new(PendingFile { path, is_root, root, content });
-                    tasks.spawn(self.clone().store_file(file, progress));
+                    tasks.spawn(self.clone().store_file(file, progress, saved_files.clone()));
                 }
                 Err(error) => self.report_result(path, Err(error)),
             }
@@ -238,18 +220,7 @@ impl Run {
             }
         }
         tasks.join_all().await;
-        let _ = end_signal.set(());
-    }
-
-    /// Bounds the catalog records in memory. A failure recurs in the last publication, which reports it.
-    async fn publish_full_batches(&self, end_signal: &SetOnce<()>) {
-        while tokio::time::timeout(Duration::from_secs(1), end_signal.wait()).await.is_err() {
-            if self.catalog.count_unpublished_records() > MAX_UNPUBLISHED_RECORDS
-                && self.archive.publish_catalog(self.options.timeout).await.is_err()
-            {
-                return;
-            }
-        }
+        self.progress.0.lock().is_publishing_catalog = true;
     }
 
     fn report_result(&self, path: PathBuf, result: Result<StoredFile, ArchiveError>) {
@@ -267,27 +238,22 @@ impl Run {
     }
 
     /// `file` and the steps are boxed, because a future keeps their space for as long as the file is pending.
-    async fn store_file(self: Arc<Self>, file: Box<PendingFile>, progress: Arc<FileProgress>) {
-        let result = if self.uses_log {
-            Box::pin(self.store_logged_file(&file, &progress)).await
-        } else {
-            let receipt = Box::pin(self.obtain_receipt(&file, &progress, None)).await;
-            Box::pin(async { self.finish_file(&file, receipt?).await }).await
+    async fn store_file(
+        self: Arc<Self>,
+        file: Box<PendingFile>,
+        progress: Arc<FileProgress>,
+        saved_files: mpsc::Sender<SavedFile>,
+    ) {
+        let result = match self.attaches_entries {
+            true => Box::pin(self.store_with_entry(&file, &progress)).await,
+            false => Box::pin(self.obtain_receipt(&file, &progress, None)).await.map(|receipt| (receipt, false)),
         };
+        let result = Box::pin(async { self.finish_file(&file, result?, saved_files).await }).await;
         self.report_result(file.path, result);
     }
 
     fn get_archive_path<'a>(&self, file: &'a PendingFile) -> Option<&'a ArchivePath> {
         self.options.store_manifest.then_some(&file.content.archive_path)
-    }
-
-    async fn find_entry(&self, view: &View, file: &PendingFile) -> Option<Entry> {
-        view.find_entry(self.get_archive_path(file)?.as_bytes()).await
-    }
-
-    fn count_replacement(&self, old_entry: Option<Entry>, deal: &DealEntry) {
-        let is_replaced = old_entry.is_some_and(|entry| entry.digest.file_id != deal.file_id);
-        self.replaced_count.fetch_add(is_replaced.into(), Ordering::Relaxed);
     }
 
     /// A receipt does not show that a copy is left, so the file is read back. After a failure, the upload checks it again.
@@ -326,39 +292,35 @@ impl Run {
         apply_timeout(scale_timeout(self.options.timeout, request.digest.size), upload).await
     }
 
-    async fn finish_file(&self, file: &PendingFile, receipt: Receipt) -> Result<StoredFile, ArchiveError> {
-        if let Err(error) = check_unchanged(file).await {
-            Box::pin(self.list_deal(receipt.entry())).await?;
-            return Err(error);
+    /// The stored bytes are those of the hash, so a file that has changed since its last read has not failed.
+    async fn finish_file(
+        &self,
+        file: &PendingFile,
+        (receipt, is_listed): (Receipt, bool),
+        saved_files: mpsc::Sender<SavedFile>,
+    ) -> Result<StoredFile, ArchiveError> {
+        let (path, version) = (file.path.clone(), file.content.version);
+        if run_blocking(move || version.is_outdated(&path)).await {
+            tracing::warn!("{:?} has changed since it was read; run `put` again to store its new content", file.path);
         }
-        let permit = self.listing_permits.acquire().await;
-        let listing_result = Box::pin(self.list_file(file, receipt.entry())).await;
-        drop(permit);
-        let stored =
-            if file.content.local_receipt.as_ref().is_some_and(|it| it.entry() == receipt.entry()) && !file.is_root {
-                StoredFile { receipt_path: self.archive.receipts.get_receipt_path(&receipt.entry().file_id), receipt }
-            } else {
-                let form = if file.is_root { ReceiptForm::Standalone } else { ReceiptForm::Compact };
-                Box::pin(self.save_receipts(receipt, form)).await?
+        if !is_listed {
+            let saved_file = SavedFile {
+                deal: *receipt.entry(),
+                path: self.get_archive_path(file).cloned(),
+                root: file.root.clone(),
+                expired_deal: file.content.expired_deal.clone(),
             };
-        listing_result.map(|()| stored)
-    }
-
-    /// Lists `deal` without a path.
-    async fn list_deal(&self, deal: &DealEntry) -> Result<(), ArchiveError> {
-        let mut change = Change::default();
-        change.add_deal(deal);
-        Ok(self.catalog.apply_change(change).await?)
-    }
-
-    async fn list_file(&self, file: &PendingFile, deal: &DealEntry) -> Result<(), ArchiveError> {
-        let (view, path) = (self.catalog.get_local_view(), self.get_archive_path(file));
-        self.count_replacement(self.find_entry(&view, file).await, deal);
-        let change = describe_local_file(&view, deal, path, &file.root).await;
-        if let Some(path) = path {
-            self.paths.lock().add_file(path.as_bytes(), deal.file_id, &change);
+            // The receiver outlives every sender.
+            let _ = saved_files.send(saved_file).await;
         }
-        apply_timeout(self.options.timeout, self.catalog.apply_change(change)).await
+        if file.content.local_receipt.as_ref().is_some_and(|it| it.entry() == receipt.entry()) && !file.is_root {
+            return Ok(StoredFile {
+                receipt_path: self.archive.receipts.get_receipt_path(&receipt.entry().file_id),
+                receipt,
+            });
+        }
+        let form = if file.is_root { ReceiptForm::Standalone } else { ReceiptForm::Compact };
+        Box::pin(self.save_receipts(receipt, form)).await
     }
 }
 
@@ -368,7 +330,7 @@ mod tests {
 
     #[test]
     fn task_of_a_pending_file_is_small() {
-        fn get_future_size<A, B, C, F>(_: impl Fn(A, B, C) -> F) -> usize {
+        fn get_future_size<A, B, C, D, F>(_: impl Fn(A, B, C, D) -> F) -> usize {
             size_of::<F>()
         }
         let size = get_future_size(Run::store_file);

@@ -6,14 +6,14 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt};
 use serde::Serialize;
-use zinvault_catalog::{CatalogClient, Change, Draft, PutPaths};
+
 use zinvault_client::wire::{ErrorCode, WireError};
 use zinvault_client::{ClientError, FileDigest};
 use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::Credits;
 
-use super::naming::{build_local_write, describe_local_file, is_listed};
-use super::put::MAX_UNPUBLISHED_RECORDS;
+use super::naming::build_local_write;
+use super::put::listing::{FILES_PER_WRITE, SavedFile, describe_files, find_old_entry};
 use super::scan::{Scan, ScanTotals, ScannedContent};
 use super::{Archive, ArchiveError, FileReport, IoContext, PutOptions};
 
@@ -42,7 +42,7 @@ pub struct Quote {
 impl Archive {
     /// Computes the price of [`Archive::put_paths`], without sending or paying anything.
     ///
-    /// The catalog's part is exact for up to 30,000 changed paths, unless another writer changes the catalog meanwhile.
+    /// The catalog's part is exact for up to 5,000 files, unless another writer changes the catalog meanwhile.
     pub async fn quote_paths(
         &self,
         paths: &[PathBuf],
@@ -50,23 +50,27 @@ impl Archive {
         report_failure: impl Fn(FileReport),
     ) -> Result<Quote, ArchiveError> {
         let (scan, _) = self.prepare_scan(paths, options).await?;
-        let uses_log = self.uses_log(&scan).await?;
-        Ok(self.quote_scan(scan, options, uses_log, report_failure).await?.0)
+        let attaches_entries = self.attaches_entries(&scan).await?;
+        Ok(self.quote_scan(scan, options, attaches_entries, report_failure).await?.0)
     }
 
-    /// Also returns whether the run has only confirmations to save.
+    /// Also returns whether the run changes nothing.
     async fn quote_scan(
         &self,
         scan: Arc<Scan>,
         options: &PutOptions,
-        uses_log: bool,
+        attaches_entries: bool,
         report_failure: impl Fn(FileReport),
     ) -> Result<(Quote, bool), ArchiveError> {
-        let (mut quote, mut new_file_ids, mut draft) = (Quote::default(), HashSet::new(), Draft::default());
-        let (mut paths, root_prefixes) = (PutPaths::new(&*self.catalog()?), scan.list_root_prefixes());
+        let (mut quote, mut new_file_ids, mut saved_files) = (Quote::default(), HashSet::new(), Vec::new());
         let (catalog, mut batches) =
             (self.catalog()?, scan.hash_files(self.receipts.clone()).chunks(MAX_CONCURRENT_QUOTES));
-        let view = catalog.get_local_view();
+        let (view, mut is_unchanged) = (catalog.get_local_view(), true);
+        let mut quote_files = async |files: Vec<SavedFile>| {
+            let change = describe_files(&view, &files, !attaches_entries).await;
+            is_unchanged &= change.only_keeps_paths();
+            if change.is_empty() { Ok(0) } else { catalog.quote_write(&change.into(), false) }
+        };
         while let Some(files) = batches.next().await {
             let mut lookups = Vec::new();
             for file in files {
@@ -91,37 +95,24 @@ impl Archive {
                     quote.price += deal.price;
                 }
                 let path = options.store_manifest.then_some(&content.archive_path);
-                let mut change = Change::default();
-                if !uses_log {
-                    change = describe_local_file(&view, &deal, path, &root).await;
-                } else if let (write, _) = build_local_write(&view, path, deal.file_id, &root).await
-                    && !is_listed(&view, &write, &deal).await
-                {
-                    quote.manifest_price += self.client.quote_write(&catalog, &write, is_new_file)?;
-                    continue;
+                if attaches_entries && is_new_file && content.expired_deal.is_none() {
+                    let write =
+                        build_local_write(&view, path, find_old_entry(&view, path).await.as_ref(), deal.file_id, &root);
+                    quote.manifest_price += catalog.quote_write(&write, true)?;
+                } else {
+                    saved_files.push(SavedFile { deal, path: path.cloned(), root, expired_deal: content.expired_deal });
                 }
-                if let Some(path) = path {
-                    paths.add_file(path.as_bytes(), deal.file_id, &change);
+                if saved_files.len() == FILES_PER_WRITE {
+                    quote.manifest_price += quote_files(std::mem::take(&mut saved_files)).await?;
                 }
-                draft.add_change(change);
-            }
-            if draft.count_records() > MAX_UNPUBLISHED_RECORDS {
-                quote.manifest_price += catalog.quote_draft(std::mem::take(&mut draft)).await?;
             }
         }
-        let record_count = draft.count_records() + catalog.count_unpublished_records();
-        let is_unchanged = quote.new_file_count == 0 && quote.manifest_price == 0 && record_count == 0;
-        let confirmations = paths.build_confirmations(&view, &root_prefixes).await?;
-        let needs_entry = draft.count_records() == 0 && catalog.needs_confirmation_entry(&confirmations);
-        match needs_entry {
-            true => quote.manifest_price += catalog.quote_standalone_entry(confirmations)?,
-            false => draft.add_change(confirmations),
-        }
-        if needs_entry || uses_log && quote.manifest_price > 0 {
-            quote.manifest_price += catalog.quote_compaction().await?;
-        }
-        quote.manifest_price += catalog.quote_draft(draft).await?;
-        Ok((Quote { price: quote.price + quote.manifest_price, ..quote }, is_unchanged))
+        quote.manifest_price += quote_files(saved_files).await?;
+        quote.manifest_price += match catalog.quote_absorption().await? {
+            0 if quote.manifest_price > 0 => catalog.quote_compaction().await?,
+            price => price,
+        };
+        Ok((Quote { price: quote.price + quote.manifest_price, ..quote }, is_unchanged && quote.new_file_count == 0))
     }
 
     async fn find_live_deal(&self, content: &ScannedContent) -> Result<Option<DealEntry>, ClientError> {
@@ -149,13 +140,13 @@ impl Archive {
 
     /// Fails if the balance or the local disk cannot cover the run. Only a run that may fail hashes its files for this.
     ///
-    /// Returns `false` for a run that changes nothing and cannot pay for its confirmations.
+    /// Returns `false` for a run that changes nothing and cannot pay for an entry that says so.
     pub(super) async fn check_run_can_finish(
         &self,
         scan: &Arc<Scan>,
         totals: &ScanTotals,
         options: &PutOptions,
-        uses_log: bool,
+        attaches_entries: bool,
     ) -> Result<bool, ArchiveError> {
         self.check_directories()?;
         let (account_id, directory) = (self.account.id, self.receipts.directory());
@@ -170,9 +161,13 @@ impl Archive {
             return Ok(true);
         }
         let (Quote { price, new_file_count, .. }, is_unchanged) =
-            self.quote_scan(scan.clone(), options, uses_log, |_| {}).await?;
+            self.quote_scan(scan.clone(), options, attaches_entries, |_| {}).await?;
         if price > balance && is_unchanged {
-            tracing::warn!(balance, price, "the unchanged paths are not confirmed, since the balance is too low");
+            tracing::warn!(
+                balance,
+                price,
+                "the balance is too low for an entry, so an earlier upload may still replace the unchanged paths"
+            );
             return Ok(false);
         }
         if price > balance {

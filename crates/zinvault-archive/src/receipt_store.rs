@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 
 use serde::Deserialize;
 use tokio::sync::{Mutex, Semaphore};
-use zinvault_client::receipt::{MAX_RECEIPT_LENGTH, Receipt, ReceiptForm, ReceiptVerifier, get_current_time_ms};
-use zinvault_client::term::has_most_of_term_left;
+use zinvault_client::receipt::{MAX_RECEIPT_LENGTH, Receipt, ReceiptForm, ReceiptVerifier};
+
 use zinvault_client::time::format_timestamp;
 use zinvault_fs::{DEFAULT_MODE, FileWrite, get_parent_directory, replace_file};
 use zinvault_ledger::Hash;
@@ -132,13 +132,10 @@ impl ReceiptStore {
         if path.is_dir() { Err(io::ErrorKind::IsADirectory).with_path("write", &path) } else { Ok(()) }
     }
 
-    /// Returns the stored receipt for `file_id` if it verifies and has most of its term left. Blocks the thread.
-    pub fn find_valid_receipt(&self, file_id: &FileId) -> Option<Receipt> {
-        read_receipt_file(&self.get_receipt_path(file_id), &self.verifier).ok().filter(|receipt| {
-            let entry = receipt.entry();
-            (entry.file_id, entry.account_id) == (*file_id, self.account_id)
-                && has_most_of_term_left(entry, get_current_time_ms())
-        })
+    /// Returns the stored receipt of the first deal for `file_id`, if it verifies. Blocks the thread.
+    pub fn find_first_receipt(&self, file_id: &FileId) -> Option<Receipt> {
+        let receipt = read_receipt_file(&self.get_receipt_path(file_id), &self.verifier).ok()?;
+        ((receipt.entry().file_id, receipt.entry().account_id) == (*file_id, self.account_id)).then_some(receipt)
     }
 
     /// Lists the account's files that have a receipt in or below the directory, under any name. Blocks the thread.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use zinvault_catalog::{Change, Naming, View, compute_next_time};
+use zinvault_catalog::{Change, Naming, View};
 use zinvault_client::receipt::Receipt;
 use zinvault_client::term::has_most_of_term_left;
 use zinvault_client::time::get_current_time_ms;
@@ -60,7 +60,7 @@ impl Archive {
         Ok(describe_last_deal(&self.catalog()?.get_local_view(), renewal, &deal).await)
     }
 
-    /// Stores the file for a new term if `renewal` is due. In any case it lists the last deal and returns its receipt.
+    /// Stores the file for a new term if `renewal` is due. In any case it queues the change that lists the last deal, and returns its receipt.
     pub async fn renew_file(&self, renewal: &Renewal, timeout: Duration) -> Result<Receipt, ArchiveError> {
         let receipt = match renewal.is_due {
             true => self.renew_deal(renewal.last_deal(), timeout).await?,
@@ -68,7 +68,7 @@ impl Archive {
         };
         let catalog = self.catalog()?;
         let view = catalog.get_local_view();
-        catalog.apply_change(describe_last_deal(&view, renewal, receipt.entry()).await).await?;
+        catalog.queue_change(describe_last_deal(&view, renewal, receipt.entry()).await);
         view.check_queried_blocks()?;
         Ok(receipt)
     }
@@ -121,8 +121,7 @@ impl Archive {
             view.check_complete()?;
             return Err(ArchiveError::UnknownPath { path: String::from_utf8_lossy(&name).into() });
         }
-        let last_time_ms = view.read_renewal_rules().await.0.values().map(|rule| rule.time_ms).max();
-        change.set_renewal(&name, is_renewed, compute_next_time(last_time_ms));
+        change.set_renewal(&name, is_renewed);
         Ok(())
     }
 }

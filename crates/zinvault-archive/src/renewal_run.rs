@@ -1,4 +1,4 @@
-//! Renews the catalog and many files, as far as the balance also covers the commit that keeps their paths.
+//! Renews the catalog and many files, as far as the balance also covers the entry that keeps their paths.
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -79,7 +79,8 @@ impl Archive {
             total.price += quote.price;
             total.manifest_price += quote.manifest_price;
         }
-        Ok(total)
+        let price = self.catalog()?.quote_absorption().await?;
+        Ok(RenewalQuote { price: total.price + price, manifest_price: total.manifest_price + price, ..total })
     }
 
     /// Renews the files, and the parts of the catalog that end by `options.end_ms`, and publishes the catalog.
@@ -95,7 +96,10 @@ impl Archive {
             self.check_directories()?;
         }
         let (catalog, disk_permits) = (self.catalog()?, &Semaphore::new(MAX_TEMPORARY_MIB as usize));
-        apply_timeout(options.timeout, catalog.finish_adopted_commit()).await?;
+        apply_timeout(options.timeout, catalog.publish_changes()).await?;
+        if let Err(error) = apply_timeout(options.timeout, catalog.absorb_listings()).await {
+            tracing::warn!(%error, "a later run must compact the catalog's log");
+        }
         let mut terms = self.plan_catalog_renewal(options).await?;
         let mut catalog_result = terms.error.take().map_or(Ok(()), |error| Err(error.into()));
         for file_ids in split_batches(file_ids) {
@@ -112,13 +116,13 @@ impl Archive {
             catalog_result = catalog_result.and(tokio::join!(own_renewals.boxed(), renewals.boxed()).0);
             self.publish_catalog(options.timeout).await?;
         }
-        catalog_result.and(apply_timeout(options.timeout, catalog.absorb_due_entries(&terms)).await)
+        catalog_result.and(apply_timeout(options.timeout, catalog.compact_if_due()).await)
     }
 
-    /// A run for files that the user names leaves the rest of the catalog alone.
+    /// A run for files that the user names renews no catalog file.
     async fn plan_catalog_renewal(&self, options: RenewalOptions) -> Result<CatalogTerms, ArchiveError> {
         match options.end_ms {
-            u64::MAX => Ok(CatalogTerms::default()),
+            u64::MAX => Ok(self.catalog()?.get_entry_terms(self.client.get_recent_parameters().await.retention_ms)),
             end_ms => self.fetch_catalog_terms(end_ms).await,
         }
     }
@@ -151,7 +155,7 @@ impl Archive {
         renewals: &[Renewal],
         terms: &CatalogTerms,
     ) -> Result<RenewalQuote, ArchiveError> {
-        let (catalog, draft, mut quote) = (self.catalog()?, Draft::default(), RenewalQuote::default());
+        let (catalog, mut draft, mut quote) = (self.catalog()?, Draft::default(), RenewalQuote::default());
         for renewal in renewals {
             draft.add_change(self.predict_renewal(renewal).await.unwrap_or_default());
             if renewal.is_due {
@@ -163,7 +167,7 @@ impl Archive {
         Ok(RenewalQuote { price: quote.price + manifest_price, manifest_price, ..quote })
     }
 
-    /// Halves `renewals` until the balance covers their deals and their commit, without which the files lose their paths.
+    /// Halves `renewals` until the balance covers their deals and their entry, without which the files lose their paths.
     async fn remove_unaffordable_renewals(
         &self,
         renewals: &mut Vec<Renewal>,

@@ -221,7 +221,7 @@ mod tests {
             (Catalog::open(Arc::<MemoryStore>::default(), account, None).unwrap(), Change::default());
         let name = listed_path.file_name().unwrap().as_bytes().into();
         change.set_entry(&Entry::new(name, &MemoryStore::build_deal(1), Default::default(), 1));
-        catalog.apply_change(change).await.unwrap();
+        catalog.apply_write(&catalog.begin_write(change.into()), None).await.unwrap();
         let directories = ["", "scans", "link"].map(|name| output.path().join(name)).into();
         remove_partial_files(&catalog.fetch_view().await.unwrap(), output.path(), &directories).await.unwrap();
         assert!(partial_paths.iter().all(|path| !path.exists()));

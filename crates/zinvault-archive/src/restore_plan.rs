@@ -95,8 +95,9 @@ mod tests {
         for path in paths {
             change.set_entry(&Entry::new(path.clone(), &MemoryStore::build_deal(1), Attributes::default(), 1));
         }
-        catalog.apply_change(change).await.unwrap();
-        let (view, directory, mut output_paths) = (catalog.get_local_view(), tempfile::tempdir().unwrap(), Vec::new());
+        catalog.apply_write(&catalog.begin_write(change.into()), None).await.unwrap();
+        let (view, directory, mut output_paths) =
+            (catalog.fetch_view().await.unwrap(), tempfile::tempdir().unwrap(), Vec::new());
         let mut plan = RestorePlan::new(&view, b"", PathLimits::inspect_directory(directory.path()).unwrap()).await;
         while let Some(PlannedEntry { output_path, .. }) = plan.read_entry().await {
             let path = directory.path().join(output_path.as_path());

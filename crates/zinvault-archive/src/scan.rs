@@ -6,12 +6,16 @@ use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::{Stream, StreamExt};
 use walkdir::WalkDir;
-use zinvault_catalog::{NameClaim, Origin};
+use zinvault_catalog::Origin;
 use zinvault_client::receipt::Receipt;
+use zinvault_client::term::has_most_of_term_left;
+use zinvault_client::time::get_current_time_ms;
 use zinvault_client::{FileDigest, Network};
+use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::Credits;
 
 use super::stable_file::hash_stable_file;
@@ -35,6 +39,8 @@ pub(super) struct ScannedContent {
     pub version: zinvault_client::FileVersion,
     /// The valid receipt that an earlier run left.
     pub local_receipt: Option<Receipt>,
+    /// The deal of such a receipt whose term has ended. The network keeps nothing of it.
+    pub expired_deal: Option<Box<DealEntry>>,
 }
 
 pub(super) struct WalkedFile {
@@ -51,8 +57,8 @@ pub(super) struct Root {
     pub path: PathBuf,
     pub name: ArchivePath,
     pub origin: Origin,
-    /// `None` if the user has chosen the name.
-    pub claim: Option<Arc<NameClaim>>,
+    /// Whether another local path has taken the name meanwhile. `None` if the user has chosen the name.
+    pub claim: Option<Arc<AtomicBool>>,
 }
 
 pub(super) struct Scan {
@@ -80,17 +86,15 @@ fn get_identity(metadata: &Metadata) -> (u64, u64) {
 impl Root {
     /// Returns whether another local path has taken its name.
     pub fn is_revoked(&self) -> bool {
-        self.claim.as_ref().is_some_and(|claim| claim.is_revoked())
+        self.claim.as_ref().is_some_and(|claim| claim.load(Ordering::Relaxed))
+    }
+
+    pub fn revoke_name(&self) {
+        self.claim.iter().for_each(|claim| claim.store(true, Ordering::Relaxed));
     }
 }
 
 impl Scan {
-    /// Lists the name of each root, with a final slash for a directory.
-    pub fn list_root_prefixes(&self) -> Vec<Vec<u8>> {
-        let get_suffix = |root: &Root| if root.path.is_dir() { &b"/"[..] } else { &[] };
-        self.roots.iter().map(|root| [root.name.as_bytes(), get_suffix(root)].concat()).collect()
-    }
-
     /// Creates a scan without roots.
     pub fn new(excluded_paths: &[PathBuf], network: &Network) -> Self {
         let excluded_files = excluded_paths.iter().filter_map(|path| Some(get_identity(&path.metadata().ok()?)));
@@ -186,9 +190,11 @@ fn hash_file(file: WalkedFile, receipts: &ReceiptStore) -> ScannedFile {
     let scan_content = || {
         let archive_path = archive_path.with_path("store", &path)?;
         let (digest, version) = hash_stable_file(&path).with_path("store", &path)?;
-        let local_receipt = receipts.find_valid_receipt(&digest.file_id);
+        let (receipt, now_ms) = (receipts.find_first_receipt(&digest.file_id), get_current_time_ms());
+        let expired_deal = receipt.as_ref().map(|it| Box::new(*it.entry())).filter(|deal| deal.expires_at_ms <= now_ms);
+        let local_receipt = receipt.filter(|receipt| has_most_of_term_left(receipt.entry(), now_ms));
         receipts.check_receipt_path(&digest.file_id)?;
-        Ok(ScannedContent { archive_path, digest, version, local_receipt })
+        Ok(ScannedContent { archive_path, digest, version, local_receipt, expired_deal })
     };
     ScannedFile { content: scan_content(), path, is_root, root }
 }

@@ -22,7 +22,7 @@ pub enum LineKind {
     Deal,
     /// It has the time of its deal.
     Refund,
-    /// The deals of one commit of the catalog.
+    /// One entry or checkpoint of the catalog, or the entries that a checkpoint has absorbed.
     Catalog,
     Withdrawal,
     WithholdingFees,

@@ -10,7 +10,7 @@ use peak_alloc::PeakAlloc;
 use rand::{Rng, SeedableRng};
 use serde_json::{Value, json};
 use zinvault_catalog::memory_store::MemoryStore;
-use zinvault_catalog::{Attributes, Catalog, Change, Entry, Naming};
+use zinvault_catalog::{Attributes, Catalog, Change, Entry, Naming, Write};
 use zinvault_client::{AccountKey, FileDigest};
 use zinvault_ledger::crypto::Keyring;
 use zinvault_ledger::deal::DealEntry;
@@ -53,15 +53,19 @@ impl Benchmark {
 
     async fn fill_catalog(&mut self, entry_count: u64) {
         for commit_number in 1..=FILL_COMMIT_COUNT {
-            let (catalog, mut change) = (self.open_catalog(), Change::default());
+            let catalog = self.open_catalog();
             while self.entry_count < entry_count * commit_number / FILL_COMMIT_COUNT {
-                let (path, deal) = (build_path(self.entry_count), build_deal(self.entry_count));
+                let (path, deal, mut change) =
+                    (build_path(self.entry_count), build_deal(self.entry_count), Change::default());
                 change.add_deal(&deal);
                 change.set_entry(&Entry::new(path, &deal, Attributes::default(), 1));
+                catalog.queue_change(change);
                 self.entry_count += 1;
             }
-            catalog.apply_change(change).await.unwrap();
             catalog.publish_changes().await.unwrap();
+            catalog.fetch_view().await.unwrap();
+            catalog.absorb_listings().await.unwrap();
+            catalog.compact_if_due().await.unwrap();
         }
     }
 
@@ -79,12 +83,16 @@ impl Benchmark {
             ALLOCATOR.reset_peak_usage();
             let (start_time, start_memory, start) =
                 (Instant::now(), ALLOCATOR.current_usage(), read_counters(&self.store));
-            let view = catalog.fetch_view().await.unwrap();
+            let (view, mut change) = (catalog.fetch_view().await.unwrap(), Change::default());
             for number in self.entry_count..self.entry_count + FILES_PER_COMMIT {
                 let naming = Naming { path: Some(build_path(number)), ..Naming::default() };
-                catalog.apply_change(view.describe_upload(&build_deal(number), naming).await).await.unwrap();
+                change.append(view.describe_upload(&build_deal(number), naming).await);
             }
-            catalog.publish_changes().await.unwrap();
+            // As `put` does.
+            change.add_revision();
+            catalog.absorb_listings().await.unwrap();
+            let write = catalog.begin_write(Write { guard: Some(view.get_guard()), is_atomic: true, ..change.into() });
+            assert!(catalog.apply_write(&write, None).await.unwrap());
             self.entry_count += FILES_PER_COMMIT;
             let (end, memory_mb) = (read_counters(&self.store), (ALLOCATOR.peak_usage() - start_memory) as f64 / 1e6);
             let values = [start_time.elapsed().as_secs_f64() * 1e3, end.0 - start.0, end.1 - start.1, memory_mb];

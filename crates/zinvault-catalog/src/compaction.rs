@@ -1,7 +1,7 @@
-//! Decides when a writer commits to keep the account's log short. A process that does not write reads nothing.
+//! Decides when a writer stores a checkpoint, which keeps the account's log short.
 //!
-//! Of several writers, that whose entry starts the location at the threshold commits. The others do so only once the
-//! log is much longer, so that they rarely pay for the same commit.
+//! Of several writers, that whose entry starts the location at the threshold does. The others do so only once the log
+//! is much longer, so that they rarely pay for the same checkpoint.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,15 +9,19 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use zinvault_client::ClientError;
-use zinvault_ledger::catalog_log::{CatalogLog, MAX_LOG_LOCATIONS};
+use zinvault_ledger::catalog_log::CatalogLog;
 use zinvault_ledger::ids::{Credits, Height, VolumeId};
 
 use super::Catalog;
-use super::publish::Purpose;
+
 use super::store::SavedEntry;
 
-/// The rest of the log is room for the entries that a busy account saves during two commits.
-pub(crate) const COMPACTION_THRESHOLD: usize = MAX_LOG_LOCATIONS / 8;
+/// The rest of the log is room for the entries that a busy account saves during two checkpoints.
+pub(crate) const COMPACTION_THRESHOLD: usize = 64;
+/// At this length every writer stores a checkpoint, also of an incomplete catalog.
+pub(crate) const FULL_LOG_THRESHOLD: usize = 4 * COMPACTION_THRESHOLD;
+/// Each listing is a run that readers search, and only checkpoints merge runs.
+const MAX_UNABSORBED_LISTINGS: usize = 4;
 /// A writer reads the log's length after its first location, and then after this many more.
 const LOCATIONS_PER_CHECK: usize = 16;
 /// A write that takes this long may be waiting for room in the log.
@@ -34,7 +38,7 @@ struct OwnLocations {
 
 pub(crate) struct Trigger {
     own_locations: Mutex<OwnLocations>,
-    /// The length at which the process commits in place of another.
+    /// The length at which the process stores a checkpoint in place of another.
     fallback_threshold: usize,
     check_signal: Notify,
     time_unit: Duration,
@@ -42,7 +46,7 @@ pub(crate) struct Trigger {
 
 impl Trigger {
     pub fn new(time_unit: Duration) -> Self {
-        let fallback_threshold = rand::random_range(3 * COMPACTION_THRESHOLD..4 * COMPACTION_THRESHOLD);
+        let fallback_threshold = rand::random_range(3 * COMPACTION_THRESHOLD..FULL_LOG_THRESHOLD);
         Self { own_locations: Mutex::default(), fallback_threshold, check_signal: Notify::new(), time_unit }
     }
 
@@ -80,40 +84,62 @@ impl Trigger {
 }
 
 impl Catalog {
-    /// Commits if the log is long and this process should shorten it.
+    /// Stores a checkpoint if the log is long and this process should shorten it.
     pub async fn compact_if_due(&self) -> Result<(), ClientError> {
         let min_height = self.min_height.load(std::sync::atomic::Ordering::Relaxed);
         let log = self.store.read_account(&self.account, min_height).await?.account.catalog_log;
         if self.compaction.is_due(&log) {
-            Box::pin(self.publish_batch(Purpose::Compaction(log.start_position))).await?;
+            Box::pin(self.absorb_location(log.start_position + 1)).await?;
         }
-        Ok(())
+        Box::pin(self.publish_changes()).await
+    }
+
+    /// Returns the position that [`Catalog::absorb_listings`] absorbs, if it has anything to do.
+    fn find_due_listing(&self) -> Option<u64> {
+        let snapshot = self.snapshot.lock();
+        let has_many_listings = snapshot.log.listing_lengths.len() >= MAX_UNABSORBED_LISTINGS && snapshot.is_complete();
+        (has_many_listings || snapshot.ledger_log.count_locations() >= FULL_LOG_THRESHOLD)
+            .then(|| snapshot.ledger_log.start_position + 1)
+    }
+
+    /// Stores a checkpoint if the last fetched state has many listings, or a log that is about to be full.
+    ///
+    /// A command calls it before or beside its own writes, so that its quote does not depend on them.
+    pub async fn absorb_listings(&self) -> Result<(), ClientError> {
+        let Some(position) = self.find_due_listing() else { return Ok(()) };
+        Box::pin(self.absorb_location(position)).await
+    }
+
+    /// Computes the price of [`Catalog::absorb_listings`].
+    pub async fn quote_absorption(&self) -> Result<Credits, ClientError> {
+        if self.find_due_listing().is_some() { Box::pin(self.quote_checkpoint()).await } else { Ok(0) }
     }
 
     /// Estimates what [`Catalog::compact_if_due`] would cost after one more location.
     pub async fn quote_compaction(&self) -> Result<Credits, ClientError> {
         let is_due = self.snapshot.lock().ledger_log.locations.len() + 1 == COMPACTION_THRESHOLD;
-        if is_due { self.quote_commit(Default::default()).await } else { Ok(0) }
+        if is_due { Box::pin(self.quote_checkpoint()).await } else { Ok(0) }
     }
 
-    /// Publishes what an earlier process has left, and compacts the log as this one writes. It never returns.
+    /// Follows and compacts the log as this process writes, and publishes its queued changes. It never returns.
     pub async fn run_publisher(&self) {
+        tokio::join!(self.follow_log(), self.run_compactions());
+    }
+
+    async fn run_compactions(&self) {
         let (time_unit, mut retry_time_units) = (self.store.time_unit(), 1);
+        let mut result = Box::pin(self.publish_changes()).await;
         loop {
-            let result = if self.outbox.count_records() > 0 {
-                Box::pin(self.publish_changes()).await
-            } else {
-                self.compaction.check_signal.notified().await;
-                Box::pin(self.compact_if_due()).await
-            };
             if let Err(error) = result {
-                tracing::warn!(%error, account_id = %self.account.id, "cannot commit the catalog yet");
+                tracing::warn!(%error, account_id = %self.account.id, "cannot compact or publish the catalog yet");
                 retry_time_units = MAX_RETRY_TIME_UNITS.min(2 * retry_time_units);
                 tokio::time::sleep((retry_time_units * time_unit).mul_f64(rand::random_range(0.5..1.0))).await;
             } else {
                 retry_time_units = 1;
                 tokio::time::sleep(time_unit / 10).await;
+                self.compaction.check_signal.notified().await;
             }
+            result = Box::pin(self.compact_if_due()).await.and(self.absorb_listings().await);
         }
     }
 }

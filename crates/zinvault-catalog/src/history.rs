@@ -10,7 +10,7 @@ use zinvault_ledger::ids::FileId;
 use super::manifest_terms::MAX_CONCURRENT_LOOKUPS;
 use super::records::{DELETION_SECTION, NAME_SECTION, NONCE_LENGTH, decode_value};
 use super::snapshot::Snapshot;
-use super::tree::{PROVISIONAL_TIME_FLAG, Sources, Table, split_time};
+use super::tree::{Sources, Table, UNASSIGNED_TIME, split_time};
 use super::{Attributes, Catalog, Change, Entry, ListedFile, Origin, PathVersion, View, get_real_time, is_at_or_below};
 use crate::time::get_current_time_ms;
 
@@ -38,7 +38,7 @@ impl Catalog {
             next_id = self.read_revision(head_id).await.map_err(build_error)?.previous_id;
             let mut snapshot = Snapshot { head_id: Some(head_id), ..Snapshot::default() };
             snapshot.head.log_state = current.head.log_state.clone();
-            let view = self.build_view(Arc::new(self.load_snapshot(snapshot, Default::default()).await), Vec::new());
+            let view = self.build_view(Arc::new(self.load_snapshot(snapshot, Default::default()).await));
             if !view.snapshot.has_writer_times {
                 continue;
             }
@@ -123,7 +123,7 @@ impl View {
         let (table, mut names) =
             (Arc::<Table>::default(), self.sources.open_cursor([&[NAME_SECTION], tree_path].concat()));
         while let Some((key, value)) = names.read_record().await {
-            if split_time(&value).0 & !PROVISIONAL_TIME_FLAG <= time_ms && is_at_or_below(&key[1..], tree_path) {
+            if split_time(&value).0 & !UNASSIGNED_TIME <= time_ms && is_at_or_below(&key[1..], tree_path) {
                 last_changes.remove(&key[1..]);
                 version2_times.remove(&key[1..]);
                 table.insert_records([(key, value)]);
@@ -158,7 +158,7 @@ impl View {
             }
             let origin = get_real_time(modified_at_ms).map_or(Origin::Manifest, |_| Origin::Upload);
             let (attributes, mut change) = (Attributes { origin, ..Attributes::default() }, Change::default());
-            change.set_entry(&Entry::new(path, &result?, attributes, modified_at_ms));
+            change.repeat_entry(&Entry::new(path, &result?, attributes, modified_at_ms));
             table.insert_records(change.0);
         }
         Ok(View { sources: Sources { runs: [].into(), tables: vec![table], ..self.sources.clone() }, ..self.clone() })

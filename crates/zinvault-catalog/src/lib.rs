@@ -1,7 +1,7 @@
 //! An account's catalog: every deal that it made and every name that it gave, encrypted and stored on the network.
 //!
-//! The ledger holds one pointer for each account, which names the catalog's head, and a log of the entries that the
-//! head has not absorbed. `docs/catalog.md` has the design.
+//! The ledger holds one pointer for each account, which names the catalog's checkpoint, and a log of the entries that the
+//! checkpoint has not absorbed. `docs/catalog.md` has the design.
 //!
 //! ```no_run
 //! # async fn store_and_read() -> Result<(), Box<dyn std::error::Error>> {
@@ -19,29 +19,28 @@
 //! # }
 //! ```
 
-mod adoption;
-mod commit_content;
+mod checkpoint;
 mod compaction;
 mod condition;
-mod confirmation;
+mod entry;
 mod history;
-mod intent;
+mod legacy;
 mod log;
 mod manifest;
 mod manifest_terms;
 #[doc(hidden)]
 pub mod memory_store;
-mod name_claim;
-mod outbox;
 mod public;
-mod publish;
+mod queue;
 mod records;
 mod relisting;
 mod renewal;
 pub mod replay;
-mod series;
+mod revisions;
+mod session;
 mod snapshot;
 mod store;
+mod tail;
 #[cfg(test)]
 mod tests;
 #[cfg(test)]
@@ -49,42 +48,41 @@ mod tests;
 mod time;
 mod tree;
 mod uploads;
+mod versions;
 mod view;
-mod write;
 mod writer;
 
-use std::collections::HashMap;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tempfile::TempDir;
 use tokio::time::Instant;
 use zinvault_client::{AccountKey, ClientError};
-use zinvault_ledger::catalog_log::{CommitMark, LogPosition};
-use zinvault_ledger::ids::{AccountId, Credits, FileId, Height};
+
+use zinvault_ledger::ids::{AccountId, FileId, Height};
 
 pub use condition::{Condition, EtagSet};
-pub use confirmation::PutPaths;
+
 pub use manifest::{ArchivePath, ManifestEntry, encode_manifest};
 use manifest_terms::TermCache;
-pub use name_claim::NameClaim;
-use outbox::Outbox;
+
+pub use entry::{Guard, LogEntry, Naming, Write};
+pub use legacy::StampedWrite as LegacyWrite;
 pub use public::fetch_manifest_view;
-pub use publish::Draft;
+pub use queue::Draft;
 pub use records::get_root_name;
 pub use records::{Attributes, Change, Entry, EntryDocument, ListedDeal, ListedFile, Origin, PathVersion};
 pub use renewal::CatalogTerms;
+pub use replay::WriteId;
 use snapshot::Snapshot;
 pub use snapshot::{Revision, get_real_time};
 pub use store::{CatalogStore, SavedEntry};
-use tree::{BlockReader, Secret, Sources, Table};
-pub use uploads::{CatalogClient, Repetition};
-pub use view::{EntryCursor, FileCursor, RenewalRules, Setting, View, compute_next_time, is_at_or_below};
-pub use write::outcome::WriteId;
-pub use write::{Guard, Naming, StampedWrite, Write};
+use tree::{BlockReader, Secret, Sources};
+pub use uploads::CatalogClient;
+pub use view::{EntryCursor, FileCursor, RenewalRules, Setting, View, is_at_or_below};
 pub use writer::PendingWrite;
 
 pub use zinvault_client::AccountState;
@@ -109,22 +107,21 @@ pub struct Catalog {
     store: Arc<dyn CatalogStore>,
     reader: Arc<BlockReader>,
     terms: Arc<TermCache>,
-    outbox: Arc<Outbox>,
+    /// Has the cache, and possibly the outbox of an earlier release.
+    directory: PathBuf,
     snapshot: Mutex<Arc<Snapshot>>,
     /// When the last refresh started, and its result. Held while `snapshot` is being replaced.
     last_refresh: tokio::sync::Mutex<Option<(Instant, Result<(), ClientError>)>>,
     /// The start time in `last_refresh` if that has succeeded, for readers that must not wait for the next refresh.
     last_success_time: Mutex<Option<Instant>>,
     is_refreshing_ahead: AtomicBool,
-    /// Guards the prices of the files that were stored since this process's last published head.
-    publication_lock: tokio::sync::Mutex<Mutex<HashMap<FileId, Credits>>>,
+    checkpoint_lock: tokio::sync::Mutex<()>,
     entry_cache: Mutex<log::EntryCache>,
-    series: Arc<Mutex<series::SeriesTable>>,
-    /// The writes that wait for a commit, on a network without catalog logs.
-    queued_writes: Mutex<Vec<Weak<writer::QueuedWrite>>>,
-    /// The outbox is frozen only under its write lock.
-    own_intents: tokio::sync::RwLock<intent::OwnIntents>,
-    name_claims: Mutex<Vec<Weak<NameClaim>>>,
+    session: Arc<Mutex<session::Session>>,
+    tail: tail::Tail,
+    queued_changes: Mutex<Draft>,
+    /// The changes that are being published, or whose publication has failed.
+    sent_changes: tokio::sync::Mutex<Draft>,
     /// The state of this block has every write that this process has acknowledged.
     min_height: AtomicU64,
     compaction: compaction::Trigger,
@@ -133,7 +130,7 @@ pub struct Catalog {
 }
 
 impl Catalog {
-    /// Opens the catalog without any network I/O. `directory` keeps its cache and its unpublished changes.
+    /// Opens the catalog without any network I/O. `directory` keeps its cache.
     pub fn open(
         store: Arc<dyn CatalogStore>,
         account: Arc<AccountKey>,
@@ -142,8 +139,8 @@ impl Catalog {
         let temporary_directory = directory.is_none().then(tempfile::tempdir).transpose();
         let temporary_directory = temporary_directory
             .map_err(|cause| ClientError::Catalog(format!("cannot create a directory for the catalog: {cause}")))?;
-        let cache_parent = directory.as_deref().or(temporary_directory.as_ref().map(TempDir::path));
-        let reader = BlockReader::new(store.clone(), cache_parent.map(|path| path.join("cache")).unwrap_or_default());
+        let directory = directory.or(temporary_directory.as_ref().map(|it| it.path().into())).unwrap_or_default();
+        let reader = BlockReader::new(store.clone(), directory.join("cache"));
         let error = Some(ClientError::Catalog("the catalog has not been loaded from the network yet".into()));
         Ok(Self {
             secret: Secret::from(&account.keyring),
@@ -152,17 +149,17 @@ impl Catalog {
             compaction: compaction::Trigger::new(store.time_unit()),
             store,
             reader: Arc::new(reader),
-            outbox: Outbox::open(directory)?,
+            directory,
             snapshot: Mutex::new(Arc::new(Snapshot { error, ..Snapshot::default() })),
             last_refresh: Default::default(),
             last_success_time: Default::default(),
             is_refreshing_ahead: Default::default(),
-            publication_lock: Default::default(),
+            checkpoint_lock: Default::default(),
             entry_cache: Default::default(),
-            series: Default::default(),
-            queued_writes: Default::default(),
-            own_intents: Default::default(),
-            name_claims: Default::default(),
+            session: Default::default(),
+            tail: Default::default(),
+            queued_changes: Default::default(),
+            sent_changes: Default::default(),
             min_height: Default::default(),
             _temporary_directory: temporary_directory,
         })
@@ -171,24 +168,6 @@ impl Catalog {
     /// Returns the id of the account.
     pub fn account_id(&self) -> AccountId {
         self.account.id
-    }
-
-    /// Returns the number of unpublished records.
-    pub fn count_unpublished_records(&self) -> usize {
-        self.outbox.count_records()
-    }
-
-    /// Adds `change` to the next commit. Until [`Catalog::publish_changes`] returns, it is on the local disk only, or
-    /// in memory only after an error. A change that replaces content may wait for the log entry of an intent.
-    pub async fn apply_change(&self, change: Change) -> Result<(), ClientError> {
-        if change.0.is_empty() {
-            return Ok(());
-        }
-        let view = self.build_view(self.snapshot.lock().clone(), Vec::new());
-        let (has_intents, _lock) = self.save_intents(&view, &change.0).await;
-        // An adopted change without guard records replaces no value.
-        let guard_records = if has_intents { view.build_guard_records(&change.0).await } else { Vec::new() };
-        self.outbox.append_records(change.0, guard_records).await
     }
 
     /// Returns the catalog with every change that any process has acknowledged before the call.
@@ -239,9 +218,7 @@ impl Catalog {
 
     /// Returns the last known state, without any network I/O.
     pub fn get_local_view(&self) -> View {
-        // A publication replaces the snapshot before it removes its table, so this order misses no record.
-        let tables = self.outbox.list_tables();
-        self.build_view(self.snapshot.lock().clone(), tables)
+        self.build_view(self.snapshot.lock().clone())
     }
 
     /// Like [`Catalog::get_local_view`], unless that state lacks a write that this process has acknowledged.
@@ -249,28 +226,8 @@ impl Catalog {
         Some(self.get_local_view()).filter(|view| view.snapshot.height >= self.min_height.load(Ordering::Relaxed))
     }
 
-    /// Returns the earlier state, or the manifest, with the id `revision_id`.
-    pub async fn fetch_revision_view(&self, revision_id: FileId) -> Result<View, ClientError> {
-        // The current state has the secrets of earlier keys. A manifest of another account needs none.
-        let log_state = self.refresh_snapshot().await.ok().and_then(|current| current.head.log_state.clone());
-        self.read_revision(revision_id).await?;
-        let mut snapshot = Snapshot { head_id: Some(revision_id), ..Snapshot::default() };
-        snapshot.head.log_state = log_state;
-        let mut snapshot = self.load_snapshot(snapshot, CommitMark::default()).await;
-        // The ledger no longer has that commit's position, so its changes get the time of the writer's clock.
-        let time_ms = snapshot.head.charges.iter().map(|charge| charge.time_ms).max().unwrap_or(0);
-        snapshot.unplaced_runs.iter_mut().filter(|it| it.0.time_ms == 0).for_each(|it| it.0.time_ms = time_ms);
-        snapshot.apply_commits(LogPosition::MAX);
-        Ok(self.build_view(Arc::new(snapshot), Vec::new()))
-    }
-
-    /// Returns `view` without the changes that are still in the outbox.
-    pub fn build_published_view(&self, view: &View) -> View {
-        View { resolves_terms: view.resolves_terms, ..self.build_view(view.snapshot.clone(), Vec::new()) }
-    }
-
-    fn build_view(&self, snapshot: Arc<Snapshot>, mut tables: Vec<Arc<Table>>) -> View {
-        tables.extend([snapshot.migrated_records.clone(), snapshot.log.records.clone()]);
+    fn build_view(&self, snapshot: Arc<Snapshot>) -> View {
+        let tables = vec![snapshot.migrated_records.clone(), snapshot.log.records.clone()];
         let sources = Sources::new(&self.reader, snapshot.head.list_runs(), tables);
         View { sources, snapshot, terms: self.terms.clone(), resolves_terms: false }
     }
@@ -292,7 +249,8 @@ impl Catalog {
         let start_time = Instant::now();
         self.reader.clear_errors();
         let result = self.store.read_account(&self.account, self.min_height.load(Ordering::Relaxed)).await;
-        if let &Ok(AccountState { ref account, height, has_log, has_exclusive_commits }) = &result {
+        if let &Ok(AccountState { ref account, height }) = &result {
+            self.session.lock().set_end_position(account.catalog_log.end_position());
             let (head_id, mut snapshot) = (account.manifest, Snapshot::clone(&old_snapshot));
             if head_id != snapshot.head_id
                 || !snapshot.is_complete()
@@ -301,20 +259,8 @@ impl Catalog {
                 let empty_snapshot = Snapshot { head_id, ..Snapshot::default() };
                 snapshot = self.load_snapshot(empty_snapshot, account.catalog_log.last_commit).await;
             }
-            if has_log {
-                self.apply_log(&mut snapshot, account).await;
-            }
-            // A view reports the same error if it reads the affected keys.
-            drop(self.resolve_adopted_records(&snapshot).await);
-            let log_time_ms = self.store.estimate_log_time().unwrap_or(0);
-            *self.snapshot.lock() = Arc::new(Snapshot {
-                height,
-                max_expired_record_time_ms: log_time_ms.saturating_sub(self.store.get_min_term_ms() / 2),
-                has_log,
-                has_exclusive_commits,
-                open_intents: Default::default(),
-                ..snapshot
-            });
+            self.apply_log(&mut snapshot, account).await;
+            *self.snapshot.lock() = Arc::new(Snapshot { height, ..snapshot });
         }
         *self.last_success_time.lock() = result.is_ok().then_some(start_time);
         last_refresh.insert((start_time, result.map(drop))).1.clone()

@@ -1,40 +1,71 @@
-//! Applies an account's log to its committed catalog.
+//! Replays an account's log on its checkpoint: [`apply_entry`] decides each change, and this module turns the result
+//! into records.
 //!
-//! Each position gets the time of its block, or a millisecond more than the position before it if that is later. All
-//! readers thus give a change the same time, and the times have the order of the positions.
+//! Each position gets the time of its block, or a millisecond more than the position before it if that is later. That
+//! time is the rank of the position's records.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
+use futures::future::join_all;
 use zinvault_client::ClientError;
 use zinvault_client::wire::StoredEntry;
 use zinvault_ledger::account::Account;
-use zinvault_ledger::catalog_log::{LogLocation, LogPosition};
+use zinvault_ledger::catalog_log::{EntryLeaves, LogLocation, LogPosition};
 use zinvault_ledger::codec;
-use zinvault_ledger::ids::{Credits, Height};
+use zinvault_ledger::deal::DealEntry;
+use zinvault_ledger::ids::Credits;
 
-use super::records::CHARGE_SECTION;
-use super::snapshot::Snapshot;
-use super::tree::{RunTime, Sources, Table, split_time};
-use super::write::LogEntry;
-use super::write::order::ORDER_SECTION;
-use super::{Catalog, Change, build_read_error};
+use crate::entry::LogEntry;
+use crate::records::{KeyHash, NAME_SECTION, build_key, hash_path};
+use crate::replay::{Position, Status, apply_entry, apply_gap};
+use crate::snapshot::Snapshot;
+use crate::tree::{Run, RunOrder, RunTime, Secret, Sources, Table};
+use crate::versions::{EntrySummary, Versions, load_versions};
+use crate::{Catalog, Change, Entry, build_read_error, legacy};
 
-/// The entries of the locations that have been fetched.
-pub(crate) type EntryCache = HashMap<LogLocation, Arc<[StoredEntry]>>;
+/// The locations that have been fetched, with their positions.
+pub(crate) type EntryCache = HashMap<LogLocation, (LogPosition, Arc<[StoredEntry]>)>;
 
-/// The log's effect up to a position.
+/// The effect of the locations that the checkpoint has not absorbed, apart from the runs of listings.
 #[derive(Clone, Default)]
 pub(crate) struct AppliedLog {
     /// Later snapshots of the same head add to this table.
     pub records: Arc<Table>,
     /// The time and the price of each entry.
     pub charges: Vec<(u64, Credits)>,
-    /// No entry was recorded in a later block.
-    pub max_height: Height,
+    /// The length of each listing's run.
+    pub listing_lengths: Vec<u64>,
+    /// The entry that expires first, and the position of its location.
+    pub first_entry: Option<(DealEntry, LogPosition)>,
     pub has_expired_location: bool,
     /// Why an entry may be missing or wrongly evaluated.
     pub error: Option<ClientError>,
+}
+
+pub(crate) enum DecodedEntry {
+    /// With all of its keys.
+    Current(Box<LogEntry>, Vec<KeyHash>),
+    Legacy(Box<legacy::LogEntry>),
+    /// No key of the account decrypts it.
+    Foreign,
+}
+
+/// Decodes `stored` without reading its listing.
+pub(crate) fn decode_entry(secrets: &[Secret], stored: &StoredEntry) -> Result<DecodedEntry, ClientError> {
+    let Some(bytes) = secrets.iter().find_map(|secret| secret.decrypt_entry(&stored.bytes)) else {
+        return Ok(DecodedEntry::Foreign);
+    };
+    let result = match LogEntry::has_marker(&bytes) {
+        true => codec::decode::<Box<LogEntry>>(&bytes, bytes.len()).map(|mut entry| {
+            let keys = entry.list_keys();
+            entry.deal = stored.leaves.file.or(entry.deal);
+            entry.listing = entry.listing.map(|listing| listing.resolve_file(entry.deal.map(|deal| deal.file_id)));
+            DecodedEntry::Current(entry, keys)
+        }),
+        false => codec::decode(&bytes, bytes.len()).map(DecodedEntry::Legacy),
+    };
+    result.map_err(|error| build_read_error(stored.leaves.entry.file_id, error))
 }
 
 impl Snapshot {
@@ -43,115 +74,219 @@ impl Snapshot {
         *clock_ms = block_time_ms.max(*clock_ms + 1);
         *clock_ms
     }
-
-    /// Adds the changes of the commits that precede the location at `position`, and returns their order records.
-    pub(crate) fn apply_commits(&mut self, position: LogPosition) -> Change {
-        let mut orders = Change::default();
-        while let Some((mark, mut run)) = self.unplaced_runs.pop_if(|(mark, _)| mark.position <= position) {
-            if let RunTime::Commit { time_ms, is_late } = &mut run.order.time {
-                let time_ms = *time_ms.insert(self.advance_clock(mark.time_ms));
-                if !*is_late {
-                    orders.add_commit_order(mark.time_ms, time_ms);
-                }
-            }
-            self.head.idle_runs.push(run);
-        }
-        orders
-    }
 }
 
 impl Catalog {
     /// Extends `snapshot` to the end of the log of `account`, whose head it has.
     pub(crate) async fn apply_log(&self, snapshot: &mut Snapshot, account: &Account) {
-        let log = &account.catalog_log;
-        let first_position = snapshot.ledger_log.end_position().max(log.start_position);
-        let locations = log.locations.get((first_position - log.start_position) as usize..).unwrap_or_default();
-        let mut result = self.start_clock(snapshot).await.and(self.fetch_locations(&log.locations).await);
+        snapshot.log.error = self.start_clock(snapshot).await.err();
+        snapshot.ledger_log = account.catalog_log.clone();
+        let mut locations = snapshot.deferred_locations.clone();
+        locations.extend(list_locations(&account.catalog_log));
+        let first_cached_position = locations.keys().next().copied().unwrap_or(LogPosition::MAX);
+        let locations = Vec::from_iter(locations.split_off(&snapshot.end_position));
+        let mut decoded_locations = Vec::new();
+        for (position, result) in self.fetch_locations(&locations, first_cached_position).await {
+            let entries = self.decode_location(snapshot, account, result).await;
+            snapshot.log.has_expired_location |= entries.as_ref().is_ok_and(Vec::is_empty);
+            let entries = entries.map_err(|error| snapshot.log.error = Some(error)).unwrap_or_default();
+            decoded_locations.push((position, entries));
+        }
+
+        let (mut keys, mut min_version) = (HashSet::new(), snapshot.end_position);
+        for (_, entry) in decoded_locations.iter().flat_map(|(_, entries)| entries) {
+            if let DecodedEntry::Current(entry, entry_keys) = entry
+                && !entry_keys.is_empty()
+            {
+                keys.extend(entry_keys);
+                min_version = min_version.min(entry.if_version);
+            }
+        }
         // The shared table changes only at the end, so that dropping this future leaves it as it was.
-        let (new_records, order_records) = (Arc::<Table>::default(), Arc::<Table>::default());
-        for (position, location) in (first_position..).zip(locations) {
-            order_records.insert_records(self.verify_and_apply_commits(snapshot, position, &new_records).await.0);
-            let tables = vec![
-                snapshot.migrated_records.clone(),
-                snapshot.log.records.clone(),
-                new_records.clone(),
-                order_records.clone(),
-            ];
-            let sources = Sources::new(&self.reader, snapshot.head.list_runs(), tables);
-            let entries = self.entry_cache.lock().get(location).cloned();
-            snapshot.log.has_expired_location |= entries.as_ref().is_some_and(|entries| entries.is_empty());
-            for stored in entries.unwrap_or_default().iter() {
-                let leaf = &stored.leaves.entry;
-                let time_ms = snapshot.advance_clock(leaf.recorded_at_ms);
-                snapshot.log.charges.push((time_ms, leaf.price));
-                snapshot.log.max_height = snapshot.log.max_height.max(leaf.height);
-                match self.decode_entry(snapshot, account, stored) {
-                    Ok(Some(entry)) => {
-                        let mut records = entry.evaluate_with_leaf(&sources, time_ms, Some(leaf)).await.0;
-                        order_records
-                            .insert_records(records.extract_if(.., |(key, _)| key.first() == Some(&ORDER_SECTION)));
-                        new_records.insert_records(records);
-                    }
-                    Ok(None) => tracing::warn!(id = %leaf.file_id, "no key of the account decrypts a catalog entry"),
-                    Err(error) => result = Err(error),
-                }
+        let new_records = Arc::<Table>::default();
+        let first_sources = self.open_sources(snapshot, &new_records);
+        let mut versions = load_versions(&first_sources, &keys, min_version..snapshot.end_position).await;
+        snapshot.note_error(&first_sources);
+
+        for (location, entries) in decoded_locations.into_iter().filter(|(_, entries)| !entries.is_empty()) {
+            if location > snapshot.end_position {
+                apply_gap(&mut versions, location - 1);
             }
-            result = result.and(sources.first_error.get().cloned().map_or(Ok(()), Err));
+            self.apply_legacy_commits(snapshot, location, &new_records).await;
+            let mut summaries = Vec::new();
+            for (index, (leaves, entry)) in (0..).zip(entries) {
+                let position = Position { location, index };
+                summaries
+                    .extend(self.apply_leaves(snapshot, &mut versions, &new_records, position, leaves, entry).await);
+            }
+            new_records.insert_records([EntrySummary::build_record(location, &summaries)]);
+            snapshot.end_position = location + 1;
         }
-        order_records.insert_records(self.verify_and_apply_commits(snapshot, LogPosition::MAX, &new_records).await.0);
-        if log.unsaved_count > 0 && !order_records.is_empty() {
-            new_records.insert_records(order_records.list_records());
-            snapshot.log.max_height = snapshot.log.max_height.max(self.store.get_final_height());
-        }
+        self.apply_legacy_commits(snapshot, LogPosition::MAX, &new_records).await;
         snapshot.log.records.insert_records(new_records.list_records());
-        (snapshot.ledger_log, snapshot.log.error) = (log.clone(), result.err());
+        snapshot.end_position = snapshot.end_position.max(account.catalog_log.end_position());
     }
 
-    /// Sets the clock past all times that writers' clocks gave before the network had catalog logs.
-    async fn start_clock(&self, snapshot: &mut Snapshot) -> Result<(), ClientError> {
-        let sources = Sources::new(&self.reader, snapshot.head.list_runs(), Vec::new());
-        let state = snapshot.head.log_state.get_or_insert_default();
-        if std::mem::take(&mut snapshot.has_writer_times) {
-            let mut charges = sources.open_cursor(vec![CHARGE_SECTION]);
-            while let Some((_, value)) = charges.read_record().await {
-                state.clock_ms = state.clock_ms.max(split_time(&value).0);
+    pub(crate) fn open_sources(&self, snapshot: &Snapshot, new_records: &Arc<Table>) -> Sources {
+        let tables = vec![new_records.clone(), snapshot.migrated_records.clone(), snapshot.log.records.clone()];
+        Sources::new(&self.reader, snapshot.head.list_runs(), tables)
+    }
+
+    /// Applies one entry to `snapshot`, `versions` and `new_records`. Returns its summary if it has keys.
+    async fn apply_leaves(
+        &self,
+        snapshot: &mut Snapshot,
+        versions: &mut Versions,
+        new_records: &Arc<Table>,
+        position: Position,
+        leaves: EntryLeaves,
+        entry: DecodedEntry,
+    ) -> Option<EntrySummary> {
+        let (time_ms, mut price) = (snapshot.advance_clock(leaves.entry.recorded_at_ms), leaves.entry.price);
+        let (sources, first_entry) = (self.open_sources(snapshot, new_records), &mut snapshot.log.first_entry);
+        first_entry.take_if(|(first, _)| first.expires_at_ms > leaves.entry.expires_at_ms);
+        first_entry.get_or_insert((leaves.entry, position.location));
+        let summary = match entry {
+            DecodedEntry::Current(entry, keys) => {
+                apply_entry(versions, position, &entry.to_replay_entry(&keys));
+                let summary = EntrySummary::new(&entry, keys, versions);
+                price += entry.listing.and(entry.deal).map_or(0, |deal| deal.price);
+                new_records
+                    .insert_records(snapshot.build_records(&sources, versions, *entry, &summary, time_ms).await.0);
+                Some(summary)
             }
-            state.clock_ms = snapshot.head.charges.iter().map(|charge| charge.time_ms).fold(state.clock_ms, u64::max);
-        }
-        sources.first_error.get().cloned().map_or(Ok(()), Err)
-    }
-
-    /// Makes the cache hold exactly `locations`, as far as they can be read.
-    async fn fetch_locations(&self, locations: &[LogLocation]) -> Result<(), ClientError> {
-        let missing_locations = {
-            let mut cache = self.entry_cache.lock();
-            *cache = locations.iter().filter_map(|location| cache.remove_entry(location)).collect();
-            Vec::from_iter(locations.iter().filter(|location| !cache.contains_key(location)).copied())
+            DecodedEntry::Legacy(entry) => {
+                let change = Box::pin(entry.build_records(&sources, time_ms, &leaves)).await;
+                let (entry, keys) = entry.convert_result(&change);
+                new_records.insert_records(change.0);
+                apply_entry(versions, position, &entry.to_replay_entry(&keys));
+                Some(EntrySummary::new(&entry, keys, versions))
+            }
+            DecodedEntry::Foreign => {
+                tracing::warn!(id = %leaves.entry.file_id, "no key of the account decrypts a catalog entry");
+                None
+            }
         };
-        let (results, mut last_result) = (self.store.read_log(&self.account, &missing_locations).await, Ok(()));
-        for (location, result) in results {
-            match result {
-                Ok(entries) => drop(self.entry_cache.lock().insert(location, entries.into())),
-                Err(error) => last_result = Err(ClientError::Catalog(format!("cannot read the catalog log: {error}"))),
-            }
-        }
-        last_result
+        snapshot.log.charges.push((time_ms, price));
+        snapshot.note_error(&sources);
+        summary.filter(EntrySummary::has_keys)
     }
 
-    fn decode_entry(
+    /// Fetches `locations` through the cache, from which it evicts those below `first_cached_position`.
+    pub(crate) async fn fetch_locations(
+        &self,
+        locations: &[(LogPosition, LogLocation)],
+        first_cached_position: LogPosition,
+    ) -> Vec<(LogPosition, Result<Arc<[StoredEntry]>, ClientError>)> {
+        let mut results = HashMap::new();
+        {
+            let mut cache = self.entry_cache.lock();
+            cache.retain(|_, (position, _)| *position >= first_cached_position);
+            results.extend(locations.iter().filter_map(|(_, it)| Some((*it, Ok(cache.get(it)?.1.clone())))));
+        }
+        let missing_locations = Vec::from_iter(locations.iter().map(|it| it.1).filter(|it| !results.contains_key(it)));
+        for (location, result) in self.store.read_log(&self.account, &missing_locations).await {
+            let build_error = |error| ClientError::Catalog(format!("cannot read the catalog log: {error}"));
+            results.insert(location, result.map(Arc::from).map_err(build_error));
+        }
+        let mut cache = self.entry_cache.lock();
+        let take_result = |&(position, location): &(LogPosition, LogLocation)| {
+            let result = results.remove(&location).expect("the store has a result for each location");
+            cache.extend(result.iter().map(|entries| (location, (position, entries.clone()))));
+            (position, result)
+        };
+        locations.iter().map(take_result).collect()
+    }
+
+    /// Decodes the entries of a location, and reads the keys of their listings.
+    async fn decode_location(
         &self,
         snapshot: &Snapshot,
         account: &Account,
-        stored: &StoredEntry,
-    ) -> Result<Option<LogEntry>, ClientError> {
-        let entry_id = stored.leaves.entry.file_id;
-        match self.list_secrets(snapshot).iter().find_map(|secret| secret.decrypt_entry(&stored.bytes)) {
-            Some(plaintext) => match codec::decode::<LogEntry>(&plaintext, plaintext.len()) {
-                Ok(entry) => Ok(Some(LogEntry { deal: stored.leaves.file.or(entry.deal), ..entry })),
-                Err(error) => Err(build_read_error(entry_id, error)),
-            },
-            None if account.key == self.account.keyring.public_key() => Ok(None),
-            None => Err(build_read_error(entry_id, "the account's key has been rotated")),
+        entries: Result<Arc<[StoredEntry]>, ClientError>,
+    ) -> Result<Vec<(EntryLeaves, DecodedEntry)>, ClientError> {
+        let secrets = &self.list_secrets(snapshot);
+        let decode_with_keys = async |stored: &StoredEntry| match decode_entry(secrets, stored)? {
+            DecodedEntry::Foreign if account.key != self.account.keyring.public_key() => {
+                Err(build_read_error(stored.leaves.entry.file_id, "the account's key has been rotated"))
+            }
+            DecodedEntry::Current(entry, _) if entry.listing.is_some() => {
+                let pointer = entry.listing.expect("the guard has checked it").keys;
+                let keys = Box::pin(self.reader.read_keys(pointer)).await;
+                let keys = keys.map_err(|error| build_read_error(pointer.file_id.unwrap_or_default(), error))?;
+                Ok((stored.leaves, DecodedEntry::Current(entry, keys)))
+            }
+            entry => Ok((stored.leaves, entry)),
+        };
+        let (entries, mut decodings) = (entries?, Vec::new());
+        entries.iter().for_each(|stored| decodings.push(decode_with_keys(stored)));
+        join_all(decodings).await.into_iter().collect()
+    }
+}
+
+/// Lists the locations of `log` with their positions.
+pub(crate) fn list_locations(
+    log: &zinvault_ledger::catalog_log::CatalogLog,
+) -> impl Iterator<Item = (LogPosition, LogLocation)> {
+    (log.start_position..).zip(log.locations.iter().copied())
+}
+
+impl Snapshot {
+    fn note_error(&mut self, sources: &Sources) {
+        self.log.error = sources.first_error.get().cloned().or(self.log.error.take());
+    }
+
+    /// Builds the records of `entry`, whose result is `summary`. A listing without a rejected key becomes a run instead.
+    async fn build_records(
+        &mut self,
+        sources: &Sources,
+        versions: &Versions,
+        mut entry: LogEntry,
+        summary: &EntrySummary,
+        time_ms: u64,
+    ) -> Change {
+        // An incomplete view shows the likely result. In a complete one, the evidence has expired for good.
+        let worst_shown_status = if self.is_complete() { Status::Applied } else { Status::Undecided };
+        let is_rejected = |key: &KeyHash| summary.get_status(key) > worst_shown_status;
+        if let Some(listing) = entry.listing {
+            self.log.listing_lengths.push(listing.run.map_or(0, |run| run.byte_count));
+            if summary.failures.iter().all(|(key, _)| !is_rejected(key)) {
+                let order =
+                    RunOrder { time: RunTime::Assigned { time_ms: Some(time_ms), is_late: false }, end_position: 0 };
+                self.head.idle_runs.extend(listing.run.map(|run| Run { order, ..run }));
+                return Change::default();
+            }
+            let listed = Sources { runs: listing.run.into_iter().collect(), tables: Vec::new(), ..sources.clone() };
+            entry.change.0 = listed.read_records(Vec::new()).await;
         }
+        let mut change = entry.change.assign_time(time_ms, is_rejected);
+        let Some(deal) = entry.deal.filter(|_| entry.listing.is_none()) else { return change };
+        change.add_deal(&deal);
+        let Some(naming) = entry.naming else { return change };
+        let key = naming.path.as_deref().map(hash_path);
+        let file = naming.into_entry(&deal, time_ms);
+        let has_succeeded = match key.filter(is_rejected) {
+            None => {
+                change.repeat_entry(&file);
+                true
+            }
+            Some(key) if entry.is_conditional => {
+                change.add_rejected_version(&file);
+                // Another request may have repeated this one.
+                let value = Box::pin(sources.get_value(build_key(NAME_SECTION, &file.path))).await;
+                let current = value.and_then(|value| Entry::decode(&file.path, &value));
+                summary.get_status(&key) == Status::Rejected && current.is_some_and(|it| it.digest == file.digest)
+            }
+            Some(key) => {
+                change.add_rejected_version(&file);
+                versions
+                    .find_successor(&key, entry.write_id, entry.if_version, None)
+                    .is_some_and(|it| !it.is_conditional)
+            }
+        };
+        if has_succeeded && key.is_some() {
+            change.add_success(entry.write_id);
+        }
+        change
     }
 }

@@ -11,7 +11,7 @@ use zinvault_client::LocationResult;
 use zinvault_client::wire::StoredEntry;
 use zinvault_client::{AccountKey, ClientError, FileDigest};
 use zinvault_ledger::account::Account;
-use zinvault_ledger::catalog_log::{CommitMark, EntryLeaves, LogLocation, MAX_LOG_LOCATIONS};
+use zinvault_ledger::catalog_log::{CommitMark, EntryLeaves, LogLocation};
 use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::{AccountId, Credits, FileId, Height};
 use zinvault_ledger::parameters::Parameters;
@@ -19,6 +19,9 @@ use zinvault_ledger::records::AccountAction;
 
 use super::{AccountState, CatalogStore, SavedEntry};
 use crate::time::get_current_time_ms;
+
+/// The ledger's limit under protocol version 4.
+const MAX_LOG_LOCATIONS: usize = 512;
 
 /// One account and its files.
 #[derive(Default)]
@@ -45,10 +48,6 @@ pub struct MemoryState {
     pub max_file_size: Option<u64>,
     pub paid_credits: Credits,
     pub read_byte_count: u64,
-    /// Set to behave as a network of protocol version 2.
-    pub lacks_log: bool,
-    /// Set to behave as a network of protocol version 3.
-    pub lacks_exclusive_commits: bool,
     /// Every saved entry. Each has a location of its own.
     pub entries: Vec<StoredEntry>,
     /// Grows with each entry and each action.
@@ -114,12 +113,7 @@ impl CatalogStore for MemoryStore {
         }
         state.stale_state = None;
         let account = state.account.get_or_insert(Account::new(account.keyring.public_key())).clone();
-        Ok(AccountState {
-            account,
-            height: state.height,
-            has_log: !state.lacks_log,
-            has_exclusive_commits: !state.lacks_exclusive_commits,
-        })
+        Ok(AccountState { account, height: state.height })
     }
 
     async fn find_last_change(&self, _: &AccountKey) -> Height {
@@ -129,14 +123,6 @@ impl CatalogStore for MemoryStore {
 
     fn get_final_height(&self) -> Height {
         self.0.lock().height
-    }
-
-    fn estimate_log_time(&self) -> Option<u64> {
-        (!self.0.lock().lacks_log).then(get_current_time_ms)
-    }
-
-    async fn has_log(&self) -> bool {
-        !self.0.lock().lacks_log
     }
 
     async fn read_log(&self, _: &AccountKey, locations: &[LogLocation]) -> Vec<LocationResult> {
@@ -151,17 +137,30 @@ impl CatalogStore for MemoryStore {
         locations.iter().map(read_location).collect()
     }
 
-    async fn write_entry(&self, account: &Arc<AccountKey>, bytes: Bytes) -> Result<SavedEntry, ClientError> {
+    async fn write_entry(
+        &self,
+        account: &Arc<AccountKey>,
+        bytes: Bytes,
+        listing: Option<Bytes>,
+    ) -> Result<SavedEntry, ClientError> {
         while self.0.lock().authenticate_account(account)?.catalog_log.count_locations() >= MAX_LOG_LOCATIONS {
             self.0.lock().refusal_count += 1;
             tokio::time::sleep(self.time_unit()).await;
         }
         self.0.lock().authenticate_account(account)?.catalog_log.unsaved_count += 1;
-        self.wait_for_write().await;
+        let (recorded_height, size) = (self.0.lock().height + 1, bytes.len() as u64);
+        let file = match listing {
+            Some(file) => Some(self.write_file(account, file, 0).await?),
+            None => {
+                self.wait_for_write().await;
+                None
+            }
+        };
         let MemoryState { account, entries, height, paid_credits, new_term_ms, .. } = &mut *self.0.lock();
         *height += 1;
         let (first_deal_index, log) = (entries.len() as u32, &mut account.as_mut().expect("it was read").catalog_log);
         let mut entry = Self::build_entry(first_deal_index, bytes.into(), *height);
+        (entry.leaves.file, entry.leaves.entry.price) = (file, self.compute_entry_price(size, file.is_some()));
         if let Some((_, expires_at_ms)) = *new_term_ms {
             entry.leaves.entry.expires_at_ms = expires_at_ms;
         }
@@ -169,7 +168,7 @@ impl CatalogStore for MemoryStore {
         entries.push(entry);
         log.unsaved_count -= 1;
         log.locations.push(LogLocation::new(0, first_deal_index));
-        Ok(SavedEntry { volume_id: 0, first_deal_index, recorded_height: *height, log_height: *height })
+        Ok(SavedEntry { volume_id: 0, first_deal_index, recorded_height, log_height: *height })
     }
 
     async fn submit_action(&self, account: &AccountKey, nonce: u64, action: AccountAction) -> Result<(), ClientError> {
@@ -180,12 +179,6 @@ impl CatalogStore for MemoryStore {
         self.0.lock().height += 1;
         if let Some(entry) = Some(self.0.lock().authenticate_account(account)?).filter(|entry| entry.nonce == nonce) {
             entry.nonce += 1;
-            let action = match action {
-                AccountAction::CommitWholeLog { manifest, absorbed_end } if entry.catalog_log.ends_at(absorbed_end) => {
-                    AccountAction::CommitCatalog { manifest, absorbed_end, new_key: None }
-                }
-                action => action,
-            };
             match action {
                 AccountAction::SetManifest { manifest } => entry.manifest = Some(manifest),
                 AccountAction::RotateKey { new_key } => entry.key = new_key,
@@ -250,8 +243,8 @@ impl CatalogStore for MemoryStore {
         Parameters::production().compute_price(size)
     }
 
-    fn compute_entry_price(&self, size: u64) -> Credits {
-        Parameters::production().compute_entry_price(size, false)
+    fn compute_entry_price(&self, size: u64, is_attached: bool) -> Credits {
+        Parameters::production().compute_entry_price(size, is_attached)
     }
 
     fn max_file_size(&self) -> u64 {

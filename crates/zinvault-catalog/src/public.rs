@@ -12,15 +12,9 @@ use crate::{Catalog, View};
 /// Returns the paths of the published manifest `manifest_id`. It fails for a state of a catalog, which is encrypted.
 pub async fn fetch_manifest_view(client: &Arc<Client>, manifest_id: FileId) -> Result<View, ClientError> {
     let account = AccountKey::generate_anonymous();
-    let store = NetworkStore {
-        client: Arc::downgrade(client),
-        network: client.network().clone(),
-        account: account.clone(),
-        newest_account: Default::default(),
-    };
-    let catalog = Catalog::open(Arc::new(store), account, None)?;
+    let catalog = Catalog::open(NetworkStore::new(Arc::downgrade(client), client.network(), &account), account, None)?;
     catalog.read_revision(manifest_id).await?;
     let snapshot = Snapshot { head_id: Some(manifest_id), ..Snapshot::default() };
-    let view = catalog.build_view(Arc::new(catalog.load_snapshot(snapshot, Default::default()).await), Vec::new());
+    let view = catalog.build_view(Arc::new(catalog.load_snapshot(snapshot, Default::default()).await));
     view.check_complete().map(|()| view)
 }

@@ -10,16 +10,17 @@
 //! | `F` file id, 2 | the proofs of the first receipt |
 //! | `F` file id, 3, nonce, path | the file's size; the path got this content |
 //! | `F` file id, 4, height | the proofs of the receipt of a renewal that was renewed again |
-//! | `I` time, nonce, name | whether the intent to replace content at and below that name is closed |
-//! | `K` range of paths | the state in which `put` has found them unchanged |
+//! | `F` file id, 5, nonce, path | as with 3, for a write that was rejected |
+//! | `L` id | a [`Revision`](crate::Revision) |
 //! | `N` path | the current content, or none after a deletion |
 //! | `R` path | whether the files at and below the path are renewed |
-//! | `U` name | the origin that took the name while the catalog was incomplete |
-//! | `W` series | the counter of the series' last write, and its time if it was applied |
-//! | `W` series, counter | nothing; that write has succeeded |
-//! | `W` hash | nothing; the batch of changes with that hash is published |
+//! | `S` write id | nothing; that named upload has succeeded |
+//! | `T` name | nothing; `put` has stored a directory under that name |
+//! | `V` position | the keys and the results of that location's entries |
 //!
-//! A value starts with a [`Rank`], which decides between concurrent writers.
+//! A value starts with a [`Rank`], which decides between the values of one key. A record with
+//! [`UNASSIGNED_TIME`] is subject to its entry's condition. Any other is a *fact*, whose position does not matter.
+//! The module `legacy` reads further sections.
 
 use std::collections::BTreeMap;
 use std::ffi::OsStr;
@@ -33,39 +34,74 @@ use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::{Credits, FileId, Height};
 use zinvault_ledger::{Hash, codec};
 
-use super::tree::{Charge, PROVISIONAL_TIME_FLAG, Record};
+use super::replay::WriteId;
+use super::tree::{Charge, Record, UNASSIGNED_TIME, replace_time, split_time};
 use crate::time::format_timestamp;
 
 pub(crate) const BUCKET_SECTION: u8 = b'B';
 pub(crate) const CHARGE_SECTION: u8 = b'C';
 pub(crate) const DELETION_SECTION: u8 = b'D';
 pub(crate) const FILE_SECTION: u8 = b'F';
-pub(crate) const INTENT_SECTION: u8 = b'I';
-pub(crate) const CONFIRMATION_SECTION: u8 = b'K';
 pub(crate) const NAME_SECTION: u8 = b'N';
 pub(crate) const RENEWAL_SECTION: u8 = b'R';
-pub(crate) const UNVERIFIED_NAME_SECTION: u8 = b'U';
-pub(crate) const WRITE_SECTION: u8 = b'W';
+pub(crate) const REVISION_SECTION: u8 = b'L';
+pub(crate) const SUCCESS_SECTION: u8 = b'S';
+pub(crate) const DIRECTORY_SECTION: u8 = b'T';
+pub(crate) const LOCATION_SECTION: u8 = b'V';
+/// Precedes the [`KeyHash`] of a path that an entry covers without changing it. No run has such a record.
+pub(crate) const KEPT_KEY_SECTION: u8 = b'=';
 const DEAL_TAG: u8 = 0;
 const PATH_TAG: u8 = 1;
 const RECEIPT_TAG: u8 = 2;
 const VERSION_TAG: u8 = 3;
 const RENEWAL_RECEIPT_TAG: u8 = 4;
-/// The low bytes of a change's first time keep it apart from other changes of the same path.
+const REJECTED_VERSION_TAG: u8 = 5;
+/// A nonce keeps a change apart from other changes of the same path.
 pub(crate) const NONCE_LENGTH: usize = 4;
 
 fn add_nonce(path: &[u8], time_ms: u64) -> Vec<u8> {
-    [&time_ms.to_le_bytes()[..NONCE_LENGTH], path].concat()
+    let nonce = if time_ms == UNASSIGNED_TIME { rand::random() } else { time_ms };
+    [&nonce.to_le_bytes()[..NONCE_LENGTH], path].concat()
 }
 
-/// Converts `key` for a catalog that clients of protocol version 2 may read. It keeps one version for each path and content.
-pub(crate) fn to_released_key(key: bytes::Bytes) -> bytes::Bytes {
-    match ListedFile::split_key(&key).filter(|_| key[0] == FILE_SECTION) {
-        Some((file_id, [VERSION_TAG, suffix @ ..])) => {
-            build_file_key(&file_id, PATH_TAG, &suffix[NONCE_LENGTH..]).into()
-        }
-        _ => key,
+/// Stands for a path, a bucket or all renewal rules in the condition of an entry.
+pub(crate) type KeyHash = [u8; 12];
+
+fn hash_key(section: u8, name: &[u8]) -> KeyHash {
+    *blake3::Hasher::new().update(&[section]).update(name).finalize().as_bytes().first_chunk().expect("it has 32 bytes")
+}
+
+pub(crate) fn hash_path(path: &[u8]) -> KeyHash {
+    hash_key(NAME_SECTION, path)
+}
+
+/// Returns the path in the `key` of a name, a deletion or a version.
+pub(crate) fn get_record_path(key: &[u8]) -> Option<&[u8]> {
+    match *key.first()? {
+        NAME_SECTION => key.get(1..),
+        DELETION_SECTION => key.get(1 + NONCE_LENGTH..),
+        FILE_SECTION => ListedFile::split_key(key)?.1.strip_prefix(&[VERSION_TAG])?.get(NONCE_LENGTH..),
+        _ => None,
     }
+}
+
+/// Renewal rules override each other across paths, so they share one hash.
+pub(crate) fn hash_record_key(key: &[u8]) -> Option<KeyHash> {
+    match key.split_first()? {
+        (&BUCKET_SECTION, name) => Some(hash_key(BUCKET_SECTION, name)),
+        (&RENEWAL_SECTION, _) => Some(hash_key(RENEWAL_SECTION, &[])),
+        (&KEPT_KEY_SECTION, hash) => hash.try_into().ok(),
+        _ => get_record_path(key).map(hash_path),
+    }
+}
+
+/// Returns `None` for a fact.
+fn get_condition_key((key, value): &Record) -> Option<KeyHash> {
+    hash_record_key(key).filter(|_| key[0] == KEPT_KEY_SECTION || split_time(value).0 >= UNASSIGNED_TIME)
+}
+
+pub(crate) fn build_record(key: Vec<u8>, time_ms: u64, expiry_ms: u64, body: &impl BorshSerialize) -> Record {
+    (key.into(), [&time_ms.to_be_bytes()[..], &expiry_ms.to_be_bytes(), &codec::encode(body)].concat().into())
 }
 
 pub(crate) fn build_key(section: u8, name: &[u8]) -> Vec<u8> {
@@ -104,7 +140,8 @@ impl Rank {
 
 pub(crate) fn decode_value<T: BorshDeserialize>(value: &[u8]) -> Option<(Rank, T)> {
     let (rank, body) = Rank::split_value(value)?;
-    Some((Rank { time_ms: rank.time_ms & !PROVISIONAL_TIME_FLAG, ..rank }, codec::decode(body, body.len()).ok()?))
+    // Commits of protocol version 2 have left the flag in some times.
+    Some((Rank { time_ms: rank.time_ms & !UNASSIGNED_TIME, ..rank }, codec::decode(body, body.len()).ok()?))
 }
 
 /// How a path got its content.
@@ -248,10 +285,12 @@ pub struct ListedFile {
     pub size: u64,
     /// Oldest first. Empty for a file that only a manifest listed.
     pub deals: Vec<ListedDeal>,
-    /// The last time at which each path got this content, in the order of the paths.
+    /// The last time at which each path got this content, in the order of the paths. It includes `rejected_versions`.
     pub versions: Vec<PathVersion>,
     /// Every time at which a path got this content, in the order of the paths and then of the times.
     pub history: Vec<PathVersion>,
+    /// The last rejected write of each path that has never had this content.
+    pub rejected_versions: Vec<PathVersion>,
     /// The versions that were written under protocol version 2.
     pub version2_history: Vec<PathVersion>,
     /// Kept from the first renewal on, since holders keep it only for the first term.
@@ -285,10 +324,17 @@ impl ListedFile {
 
     /// Call it after the last record.
     pub(crate) fn sort_versions(&mut self) {
-        self.history.sort();
-        self.history.dedup();
-        let histories = self.history.chunk_by(|left, right| left.path == right.path);
-        self.versions = histories.filter_map(|history| history.last().cloned()).collect();
+        let list_last_versions = |versions: &mut Vec<PathVersion>| {
+            versions.sort();
+            versions.dedup();
+            Vec::from_iter(versions.chunk_by(|left, right| left.path == right.path).filter_map(|it| it.last().cloned()))
+        };
+        (self.versions, self.rejected_versions) =
+            (list_last_versions(&mut self.history), list_last_versions(&mut self.rejected_versions));
+        self.rejected_versions
+            .retain(|rejected| self.versions.binary_search_by(|it| it.path.cmp(&rejected.path)).is_err());
+        self.versions.extend(self.rejected_versions.clone());
+        self.versions.sort();
     }
 
     pub(crate) fn add_record(&mut self, key_suffix: &[u8], value: &[u8]) -> Option<()> {
@@ -298,10 +344,12 @@ impl ListedFile {
                 self.deals.push(ListedDeal { recorded_at_ms: time_ms, expires_at_ms: expiry_ms, ..deal });
                 self.size = deal.size;
             }
-            (&tag @ (PATH_TAG | VERSION_TAG), suffix) => {
+            (&tag @ (PATH_TAG | VERSION_TAG | REJECTED_VERSION_TAG), suffix) => {
                 let path = if tag == PATH_TAG { suffix } else { suffix.get(NONCE_LENGTH..)? };
                 let (rank, size) = decode_value(value)?;
-                self.history.push(PathVersion { path: path.to_vec(), modified_at_ms: rank.time_ms });
+                let versions =
+                    if tag == REJECTED_VERSION_TAG { &mut self.rejected_versions } else { &mut self.history };
+                versions.push(PathVersion { path: path.to_vec(), modified_at_ms: rank.time_ms });
                 self.version2_history.extend(self.history.last().filter(|_| tag == PATH_TAG).cloned());
                 self.size = size;
             }
@@ -313,19 +361,60 @@ impl ListedFile {
     }
 }
 
-/// Records that reach a catalog together. The time of a new one is [`compute_next_time`](super::compute_next_time).
+/// Records that reach a catalog together.
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Change(pub(crate) Vec<Record>);
 
 impl Change {
     pub(crate) fn add_record(&mut self, key: Vec<u8>, time_ms: u64, expiry_ms: u64, body: &impl BorshSerialize) {
-        let value = [&time_ms.to_be_bytes()[..], &expiry_ms.to_be_bytes(), &codec::encode(body)].concat();
-        self.0.push((key.into(), value.into()));
+        self.0.push(build_record(key, time_ms, expiry_ms, body));
+    }
+
+    /// Lists the keys that are subject to the condition, some of them repeatedly.
+    pub(crate) fn list_keys(&self) -> impl Iterator<Item = KeyHash> {
+        self.0.iter().filter_map(get_condition_key)
+    }
+
+    /// Keeps the records of the selected keys, and the description of a revision. It removes the facts.
+    pub(crate) fn retain_keys(&mut self, is_selected: impl Fn(&KeyHash) -> bool) {
+        self.0.retain(|record| {
+            get_condition_key(record).map_or(record.0[0] == REVISION_SECTION, |key| is_selected(&key))
+        });
+    }
+
+    /// Removes the changes of the rejected keys. Their contents remain as versions that were never current.
+    pub(crate) fn reject_keys(&mut self, is_rejected: impl Fn(&KeyHash) -> bool) {
+        let is_all_rejected = self.list_keys().all(|key| is_rejected(&key));
+        self.0.retain_mut(|record| {
+            match (get_condition_key(record).is_some_and(|key| is_rejected(&key)), record.0[0]) {
+                (true, FILE_SECTION) => {
+                    let mut key = record.0.to_vec();
+                    key[1 + size_of::<FileId>()] = REJECTED_VERSION_TAG;
+                    record.0 = key.into();
+                    true
+                }
+                (_, REVISION_SECTION) => !is_all_rejected,
+                (is_rejected, _) => !is_rejected,
+            }
+        });
+    }
+
+    /// Converts the change of an entry to the records of its position, which has `time_ms`.
+    pub(crate) fn assign_time(mut self, time_ms: u64, is_rejected: impl Fn(&KeyHash) -> bool) -> Self {
+        self.reject_keys(is_rejected);
+        self.0.retain(|(key, _)| key[0] != KEPT_KEY_SECTION);
+        self.0.iter_mut().for_each(|(_, value)| *value = replace_time(value, |own_time_ms| own_time_ms.min(time_ms)));
+        self
     }
 
     /// Returns whether the change has no records.
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    /// Returns whether all of it is from [`Change::keep_path`].
+    pub fn only_keeps_paths(&self) -> bool {
+        self.0.iter().all(|(key, _)| key[0] == KEPT_KEY_SECTION)
     }
 
     /// Adds the records of `other`.
@@ -343,13 +432,18 @@ impl Change {
         self.add_record(build_deal_key(deal), deal.recorded_at_ms, deal.expires_at_ms, &ListedDeal::from(deal));
     }
 
-    /// Lists a deal that was refunded.
-    pub fn add_refund(&mut self, deal: &DealEntry) {
-        self.add_record(build_deal_key(deal), deal.recorded_at_ms, 0, &ListedDeal { is_saved: false, ..deal.into() });
+    /// Makes `entry` the current version of its path. It gets the time of the write's position.
+    pub fn set_entry(&mut self, entry: &Entry) {
+        self.repeat_entry(&Entry { modified_at_ms: UNASSIGNED_TIME, ..entry.clone() });
     }
 
-    /// Makes `entry` a version of its path. The version with the latest `modified_at_ms` is the current one.
-    pub fn set_entry(&mut self, entry: &Entry) {
+    /// Counts as a write of `path`, which rejects the writes that began earlier, but adds no version.
+    pub fn keep_path(&mut self, path: &[u8]) {
+        self.0.push((build_key(KEPT_KEY_SECTION, &hash_path(path)).into(), Default::default()));
+    }
+
+    /// States as a fact that `entry` became a version of its path at its `modified_at_ms`.
+    pub fn repeat_entry(&mut self, entry: &Entry) {
         let Entry { path, digest, modified_at_ms, expires_at_ms, attributes } = entry;
         let content = Some((digest, attributes));
         self.add_record(build_key(NAME_SECTION, path), *modified_at_ms, expires_at_ms.unwrap_or(0), &content);
@@ -360,20 +454,38 @@ impl Change {
         self.add_record(build_file_key(&file_id, VERSION_TAG, &add_nonce(path, time_ms)), time_ms, 0, &size);
     }
 
+    pub(crate) fn add_rejected_version(&mut self, Entry { path, digest, modified_at_ms, .. }: &Entry) {
+        let key = build_file_key(&digest.file_id, REJECTED_VERSION_TAG, &add_nonce(path, *modified_at_ms));
+        self.add_record(key, *modified_at_ms, 0, &digest.size);
+    }
+
+    pub(crate) fn add_success(&mut self, write_id: WriteId) {
+        self.0.push((build_key(SUCCESS_SECTION, &write_id.to_bytes()).into(), Default::default()));
+    }
+
     /// Deletes the name `path`. Its versions stay stored and listed.
-    pub fn remove_entry(&mut self, path: &[u8], time_ms: u64) {
+    pub fn remove_entry(&mut self, path: &[u8]) {
+        self.add_deletion(path, UNASSIGNED_TIME);
+    }
+
+    pub(crate) fn add_deletion(&mut self, path: &[u8], time_ms: u64) {
         self.add_record(build_key(NAME_SECTION, path), time_ms, 0, &None::<()>);
         self.add_record(build_key(DELETION_SECTION, &add_nonce(path, time_ms)), time_ms, 0, &());
     }
 
     /// Creates or deletes a bucket, which is a first path component that exists without any path below it.
-    pub fn set_bucket(&mut self, name: &str, exists: bool, time_ms: u64) {
-        self.add_record(build_key(BUCKET_SECTION, name.as_bytes()), time_ms, 0, &exists);
+    pub fn set_bucket(&mut self, name: &str, exists: bool) {
+        self.add_record(build_key(BUCKET_SECTION, name.as_bytes()), UNASSIGNED_TIME, 0, &exists);
     }
 
     /// Resumes or stops the renewal of the files at and below `path`, or of the file with that id.
-    pub fn set_renewal(&mut self, path: &[u8], is_renewed: bool, time_ms: u64) {
-        self.add_record(build_key(RENEWAL_SECTION, path), time_ms, 0, &is_renewed);
+    pub fn set_renewal(&mut self, path: &[u8], is_renewed: bool) {
+        self.add_record(build_key(RENEWAL_SECTION, path), UNASSIGNED_TIME, 0, &is_renewed);
+    }
+
+    /// States that `put` has started a directory under `name`, which had no paths below it.
+    pub fn mark_directory(&mut self, name: &[u8]) {
+        self.add_record(build_key(DIRECTORY_SECTION, name), 0, 0, &());
     }
 
     /// The inverted height makes the earliest receipt win.

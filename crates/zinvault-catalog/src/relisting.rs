@@ -3,7 +3,9 @@
 use zinvault_client::ClientError;
 use zinvault_ledger::deal::DealEntry;
 
-use super::records::{BUCKET_SECTION, DELETION_SECTION, FILE_SECTION, NAME_SECTION, RENEWAL_SECTION, build_key};
+use super::records::{
+    BUCKET_SECTION, DELETION_SECTION, DIRECTORY_SECTION, FILE_SECTION, NAME_SECTION, RENEWAL_SECTION, build_key,
+};
 use super::tree::Record;
 use super::{Change, Entry, ListedFile, View, is_at_or_below};
 use crate::time::get_current_time_ms;
@@ -19,14 +21,14 @@ fn is_stale(entry: &Entry, file: &ListedFile) -> bool {
 fn decode_version_path((key, value): &Record) -> Option<Vec<u8>> {
     let mut file = ListedFile::default();
     file.add_record(ListedFile::split_key(key)?.1, value);
-    file.history.pop().map(|version| version.path)
+    file.history.pop().or(file.rejected_versions.pop()).map(|version| version.path)
 }
 
 impl View {
     /// Builds the change that repeats all buckets, deletions and renewal rules, so that they last as long as renewed files.
     pub async fn copy_settings(&self) -> Change {
         let mut change = Change::default();
-        for section in [BUCKET_SECTION, DELETION_SECTION, RENEWAL_SECTION] {
+        for section in [BUCKET_SECTION, DELETION_SECTION, DIRECTORY_SECTION, RENEWAL_SECTION] {
             change.append(self.copy_records(vec![section], |_| true).await);
         }
         change
@@ -59,7 +61,7 @@ impl View {
                 }
                 Some(entry) => {
                     let expires_at_ms = entry.expires_at_ms.max(Some(deal.expires_at_ms));
-                    names.set_entry(&Entry { expires_at_ms, ..entry });
+                    names.repeat_entry(&Entry { expires_at_ms, ..entry });
                 }
                 None => names.0.push((key.into(), value)),
             }

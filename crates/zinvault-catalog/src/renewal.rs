@@ -1,10 +1,10 @@
 //! Keeps the catalog's own files and log entries stored for as long as any file that the catalog lists.
 //!
-//! A catalog file is renewed by storing the same bytes under the next sequence, and a log entry by a commit.
+//! A catalog file is renewed by storing the same bytes under the next sequence, and a log entry by a checkpoint.
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
+use futures::future::OptionFuture;
 use futures::{FutureExt, StreamExt};
 use zinvault_client::ClientError;
 use zinvault_client::term::{can_extend_term, compute_renewal_window_ms, has_most_of_term_left};
@@ -12,8 +12,6 @@ use zinvault_ledger::catalog_log::LogPosition;
 use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::{Credits, FileId};
 
-use super::publish::Purpose;
-use super::records::Rank;
 use super::snapshot::Snapshot;
 use super::tree::Charge;
 use super::{Catalog, Change, Draft, build_read_error};
@@ -58,16 +56,16 @@ impl CatalogTerms {
 
     /// Returns whether the catalog needs a renewal even if no file gets a new deal.
     pub fn is_due(&self) -> bool {
-        !self.list_due_files(false).is_empty() || self.find_due_position().is_some()
+        !self.list_due_files(false).is_empty() || self.find_due_position(false).is_some()
     }
 
     fn is_outlived(&self, deal: &DealEntry) -> bool {
         deal.expires_at_ms.max(self.now_ms) < self.max_expiry_ms
     }
 
-    fn find_due_position(&self) -> Option<LogPosition> {
+    fn find_due_position(&self, has_new_deals: bool) -> Option<LogPosition> {
         let (deal, position) = self.first_entry.as_ref()?;
-        let is_due = deal.expires_at_ms <= self.end_ms && self.is_outlived(deal);
+        let is_due = deal.expires_at_ms <= self.end_ms && (has_new_deals || self.is_outlived(deal));
         (is_due && can_extend_term(deal, self.term_ms, self.now_ms)).then_some(*position)
     }
 
@@ -86,15 +84,6 @@ impl CatalogTerms {
     }
 }
 
-impl Snapshot {
-    /// Returns the latest expiry of any deal in the catalog.
-    fn compute_max_expiry(&self) -> u64 {
-        let records = self.log.records.list_records();
-        let expiries = records.filter_map(|(_, value)| Some(Rank::split_value(&value)?.0.expiry_ms));
-        expiries.chain(self.head.list_runs().map(|run| run.max_expiry_ms)).max().unwrap_or(0)
-    }
-}
-
 /// The record's key derives from the deal, so concurrent renewals of one file list one charge.
 fn describe_charge(file_id: FileId, time_ms: u64, price: Credits) -> Change {
     let mut change = Change::default();
@@ -105,18 +94,24 @@ fn describe_charge(file_id: FileId, time_ms: u64, price: Credits) -> Change {
 }
 
 impl Catalog {
+    /// Like [`Catalog::fetch_terms`], for the log entries alone. They are due as soon as any file gets a new deal.
+    pub fn get_entry_terms(&self, term_ms: u64) -> CatalogTerms {
+        let first_entry = self.snapshot.lock().log.first_entry;
+        CatalogTerms {
+            first_entry,
+            end_ms: u64::MAX,
+            term_ms,
+            now_ms: get_current_time_ms(),
+            ..CatalogTerms::default()
+        }
+    }
+
     /// Looks up the terms of the last fetched state. Those that end by `end_ms` are due, and a new one lasts `term_ms`.
     pub async fn fetch_terms(&self, end_ms: u64, term_ms: u64) -> CatalogTerms {
         let (snapshot, now_ms) = (self.snapshot.lock().clone(), get_current_time_ms());
-        let max_expiry_ms = snapshot.compute_max_expiry();
-        let mut terms = CatalogTerms { max_expiry_ms, end_ms, term_ms, now_ms, ..CatalogTerms::default() };
-        let (log, mut has_log_gap) = (&snapshot.ledger_log, false);
-        for (position, location) in (log.start_position..).zip(&log.locations) {
-            let entries = self.entry_cache.lock().get(location).cloned().unwrap_or_default();
-            has_log_gap |= entries.is_empty();
-            let deals = entries.iter().map(|entry| (entry.leaves.entry, position));
-            terms.first_entry = deals.chain(terms.first_entry).min_by_key(|(deal, _)| deal.expires_at_ms);
-        }
+        let mut terms =
+            CatalogTerms { max_expiry_ms: snapshot.compute_max_expiry(), end_ms, ..self.get_entry_terms(term_ms) };
+        let has_log_gap = snapshot.log.has_expired_location || snapshot.log.error.is_some();
         let find_deal = |(file_id, needed_until_ms): (FileId, u64)| async move {
             (file_id, needed_until_ms, self.store.find_deal(self.account.id, file_id).await)
         };
@@ -167,7 +162,7 @@ impl Catalog {
         &self,
         terms: &CatalogTerms,
         has_new_deals: bool,
-        draft: Draft,
+        mut draft: Draft,
     ) -> Result<Credits, ClientError> {
         let (due_files, mut price) = (terms.list_due_files(has_new_deals), 0);
         if has_new_deals || !due_files.is_empty() {
@@ -177,50 +172,34 @@ impl Catalog {
             price += self.store.compute_price(size);
             draft.add_change(describe_charge(file_id, terms.now_ms, 0));
         }
-        match self.quote_draft(draft).await? {
-            0 if terms.find_due_position().is_some() => self.quote_commit(Default::default()).await,
-            commit_price => Ok(price + commit_price),
+        if terms.find_due_position(has_new_deals).is_some() {
+            price += Box::pin(self.quote_checkpoint()).await?;
         }
+        Ok(price + self.quote_draft(draft)?)
     }
 
-    /// Stores the due files of `terms` again, and adds their charges to the next commit. One failure stops no other.
+    /// Stores the due files of `terms` again, queues their charges, and absorbs the due entries. One failure stops no other.
     ///
-    /// `has_new_deals` says that listed files are being renewed, which will outlive every catalog file. The commit
-    /// also repeats the settings, so that they outlast those files and any overridden setting in a renewed catalog file.
+    /// `has_new_deals` says that listed files are being renewed, which will outlive every catalog file. It also queues
+    /// the settings, so that they outlast those files and any overridden setting in a renewed catalog file.
     pub async fn renew_own_files(&self, terms: &mut CatalogTerms, has_new_deals: bool) -> Result<(), ClientError> {
         let due_files = terms.list_due_files(has_new_deals);
         if has_new_deals || !due_files.is_empty() {
-            self.apply_change(self.get_local_view().copy_settings().await).await?;
+            self.queue_change(self.get_local_view().copy_settings().await);
         }
+        let due_position = terms.find_due_position(has_new_deals);
+        terms.first_entry.take_if(|_| due_position.is_some());
         terms.restorable_files.clear();
         terms.file_deals.retain(|deal| due_files.iter().all(|(file_id, ..)| *file_id != deal.file_id));
         let renew_file = |(file_id, _, sequence): (FileId, u64, u32)| async move {
             let bytes = self.reader.read_file(file_id).await.map_err(|error| build_read_error(file_id, error))?;
             let deal = self.store.write_file(&self.account, bytes, sequence).await?;
-            self.apply_change(describe_charge(file_id, deal.recorded_at_ms, deal.price)).await
+            self.queue_change(describe_charge(file_id, deal.recorded_at_ms, deal.price));
+            Ok(())
         };
         let results = futures::stream::iter(due_files).map(renew_file).buffer_unordered(MAX_CONCURRENT_RENEWALS);
-        results.collect::<Vec<_>>().boxed().await.into_iter().collect()
-    }
-
-    /// Commits if an entry of `terms` is due and still in the log.
-    pub async fn absorb_due_entries(&self, terms: &CatalogTerms) -> Result<(), ClientError> {
-        let Some(position) = terms.find_due_position() else { return Ok(()) };
-        Box::pin(self.publish_batch(Purpose::Compaction(position))).await.map(drop)
-    }
-
-    /// Stores a file of a commit on `snapshot`. An interrupted commit may have stored the same bytes long ago, so a
-    /// deal from before `snapshot` is reused only if it lasts until `min_expiry_ms`.
-    pub(crate) async fn write_commit_file(
-        &self,
-        snapshot: &Snapshot,
-        bytes: Bytes,
-        min_expiry_ms: u64,
-    ) -> Result<DealEntry, ClientError> {
-        let deal = self.store.write_file(&self.account, bytes.clone(), 0).await?;
-        if deal.height > snapshot.height || deal.expires_at_ms >= min_expiry_ms {
-            return Ok(deal);
-        }
-        self.store.write_file(&self.account, bytes, deal.sequence + 1).await
+        let checkpoint = OptionFuture::from(due_position.map(|position| self.absorb_location(position).boxed()));
+        let (results, checkpoint_result) = tokio::join!(results.collect::<Vec<_>>().boxed(), checkpoint);
+        results.into_iter().chain(checkpoint_result).collect()
     }
 }

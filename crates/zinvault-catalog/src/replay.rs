@@ -1,11 +1,13 @@
 //! The catalog as a replay of its log: the rule by which every reader turns entries into versions.
 //!
-//! It has no I/O and no clock. `tests/write_model` checks it together with the writers' rules. [`crate::Catalog`] does
-//! not use it yet; journal/catalog-as-log-replay.md has the design.
+//! It has no I/O and no clock. `tests/write_model` checks it together with the writers' rules, and
+//! journal/catalog-as-log-replay.md has the design.
 
 use std::collections::BTreeMap;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use zinvault_ledger::catalog_log::LogPosition;
+use zinvault_ledger::ids::Height;
 
 /// Where an entry stands in its account's log.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -16,12 +18,22 @@ pub struct Position {
 }
 
 /// Identifies a write. All of its attempts have the same id, also those of a later process.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct WriteId {
     /// A random number that the accepting process draws when it starts.
-    pub session_id: u128,
+    pub session_id: [u8; 12],
     /// Increases with each write that the session accepts.
-    pub counter: u32,
+    pub counter: u64,
+}
+
+impl WriteId {
+    /// The length of its encoding.
+    pub const LENGTH: usize = 20;
+
+    /// Encodes the id. It reveals nothing about the write's content.
+    pub fn to_bytes(self) -> Vec<u8> {
+        [&self.session_id[..], &self.counter.to_le_bytes()].concat()
+    }
 }
 
 /// One attempt of a write.
@@ -32,7 +44,10 @@ pub struct Entry<Path, Content> {
     pub if_version: LogPosition,
     /// Whether the write depends on the content that it replaces. Otherwise it may replace its session's earlier writes.
     pub is_conditional: bool,
-    /// Each change applies or is rejected by itself.
+    /// A block that was final when the write began.
+    pub start_height: Height,
+    /// Whether all changes get the same status. Otherwise each applies or is rejected by itself.
+    pub is_atomic: bool,
     pub changes: Vec<PathChange<Path, Content>>,
 }
 
@@ -46,13 +61,13 @@ pub struct PathChange<Path, Content> {
     pub is_history_only: bool,
 }
 
-/// Whether a change took effect at its position. No later entry alters that.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+/// Whether a change took effect at its position. No later entry alters that. An atomic entry has the greatest of its changes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Status {
     Applied,
-    Rejected,
     /// The answer depends on a location that the reader lacks.
     Undecided,
+    Rejected,
 }
 
 /// The record of one change.
@@ -60,18 +75,10 @@ pub enum Status {
 pub struct Version<Content> {
     pub position: Position,
     pub write_id: WriteId,
+    pub start_height: Height,
     pub is_conditional: bool,
     pub content: Option<Content>,
     pub status: Status,
-}
-
-/// The current version of a path.
-#[derive(Debug, PartialEq, Eq)]
-pub enum Lookup<'a, Content> {
-    /// `None` if the path has never been written.
-    Certain(Option<&'a Version<Content>>),
-    /// It is one of these, or else lies in a missing location.
-    Uncertain(Vec<&'a Version<Content>>),
 }
 
 /// The effect of a prefix of the log.
@@ -97,13 +104,15 @@ pub fn apply_entry<Path: Ord + Clone, Content: Clone>(
     position: Position,
     entry: &Entry<Path, Content>,
 ) {
-    let &Entry { write_id, if_version, is_conditional, ref changes } = entry;
-    for PathChange { path, content, is_history_only } in changes {
-        let status = match is_history_only {
-            true => Status::Rejected,
-            false => state.evaluate_condition(path, write_id, if_version, is_conditional),
-        };
-        let version = Version { position, write_id, is_conditional, content: content.clone(), status };
+    let &Entry { write_id, if_version, is_conditional, start_height, is_atomic, ref changes } = entry;
+    let evaluate_change = |state: &State<_, _>, change: &PathChange<_, _>| match change.is_history_only {
+        true => Status::Rejected,
+        false => state.evaluate_condition(&change.path, write_id, if_version, is_conditional),
+    };
+    let common_status = changes.iter().filter(|_| is_atomic).map(|change| evaluate_change(state, change)).max();
+    for change @ PathChange { path, content, .. } in changes {
+        let status = common_status.unwrap_or_else(|| evaluate_change(state, change));
+        let version = Version { position, write_id, start_height, is_conditional, content: content.clone(), status };
         state.versions.entry(path.clone()).or_default().push(version);
     }
 }
@@ -157,19 +166,32 @@ impl<Path: Ord, Content> State<Path, Content> {
         }
     }
 
-    /// Finds the current version of `path`.
-    pub fn find_current_version(&self, path: &Path) -> Lookup<'_, Content> {
-        let mut candidates = Vec::new();
-        for version in self.list_versions(path, 0).iter().rev().filter(|version| version.status != Status::Rejected) {
-            let is_applied = version.status == Status::Applied;
-            if is_applied && candidates.is_empty() && version.position.location >= self.horizon {
-                return Lookup::Certain(Some(version));
-            }
-            candidates.push(version);
-            if is_applied {
-                break;
-            }
-        }
-        if candidates.is_empty() && self.horizon == 0 { Lookup::Certain(None) } else { Lookup::Uncertain(candidates) }
+    /// Finds an applied write to `path` that began after `write_id`, and prefers an unconditional one.
+    ///
+    /// That is a later write of its session, or an unconditional one that began once the block of `recorded_height`,
+    /// which has an attempt of `write_id`, was final.
+    pub fn find_successor(
+        &self,
+        path: &Path,
+        write_id: WriteId,
+        if_version: LogPosition,
+        recorded_height: Option<Height>,
+    ) -> Option<&Version<Content>> {
+        let is_later = |version: &&Version<Content>| match version.write_id.session_id == write_id.session_id {
+            true => version.write_id.counter > write_id.counter,
+            false => !version.is_conditional && recorded_height.is_some_and(|height| version.start_height >= height),
+        };
+        let applied_versions =
+            self.list_versions(path, if_version).iter().filter(|version| version.status == Status::Applied);
+        applied_versions.filter(is_later).min_by_key(|version| version.is_conditional)
+    }
+
+    /// Turns the locations below `min_location` into a gap, which frees their versions.
+    pub fn remove_versions(&mut self, min_location: LogPosition) {
+        self.horizon = self.horizon.max(min_location);
+        self.versions.retain(|_, versions| {
+            versions.retain(|version| version.position.location >= min_location);
+            !versions.is_empty()
+        });
     }
 }

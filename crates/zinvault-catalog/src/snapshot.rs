@@ -1,14 +1,15 @@
 //! Loads a published state of a catalog, with any manifests of release 0.1.0 that it has not absorbed yet.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use zinvault_client::{ClientError, run_blocking};
-use zinvault_ledger::catalog_log::{CatalogLog, CommitMark};
+use zinvault_ledger::catalog_log::{CatalogLog, CommitMark, LogLocation, LogPosition};
 use zinvault_ledger::ids::{FileId, Height};
 
-use super::intent::OpenIntents;
 use super::log::AppliedLog;
 use super::manifest::{ManifestEntry, ManifestReader};
+use super::records::Rank;
 use super::tree::{Head, Run, RunTime, Secret, Table, UnreadFile};
 use super::{Attributes, Catalog, Change, Entry, Origin, build_read_error};
 use crate::time::get_current_time_ms;
@@ -28,28 +29,30 @@ pub(crate) struct Snapshot {
     pub file_ids: Vec<FileId>,
     /// Why an unread file that may still exist was not read.
     pub error: Option<ClientError>,
-    /// The commits' own changes whose positions the log has not reached, newest first.
+    /// The own changes of earlier releases' commits whose positions the log has not reached, newest first.
     pub unplaced_runs: Vec<(CommitMark, Run)>,
     /// Whether a head is from before the network had catalog logs, and the clock does not account for it yet.
     pub has_writer_times: bool,
     /// Whether a commit could not read the state that it builds on.
     pub has_unverified_commit: bool,
-    /// Whether the network has catalog logs.
-    pub has_log: bool,
-    pub has_exclusive_commits: bool,
+    /// The number of locations that it has the effect of.
+    pub end_position: LogPosition,
+    /// The number of locations that `head` has the effect of.
+    pub absorbed_position: LogPosition,
+    pub deferred_locations: BTreeMap<LogPosition, LogLocation>,
     pub ledger_log: CatalogLog,
     pub log: AppliedLog,
-    pub open_intents: OpenIntents,
+
     /// The block whose state it shows.
     pub height: Height,
-    /// No record in an expired file or entry has a later time, since each is stored for at least half a term.
-    pub max_expired_record_time_ms: u64,
 }
 
 impl Snapshot {
-    /// Returns the time of the last position.
-    pub fn get_clock(&self) -> u64 {
-        self.head.log_state.as_ref().map_or(0, |state| state.clock_ms)
+    /// Returns the latest expiry of any deal in the catalog.
+    pub fn compute_max_expiry(&self) -> u64 {
+        let expiries =
+            self.log.records.list_records().filter_map(|(_, value)| Some(Rank::split_value(&value)?.0.expiry_ms));
+        expiries.chain(self.head.list_runs().map(|run| run.max_expiry_ms)).max().unwrap_or(0)
     }
 
     /// Returns whether a head, a manifest or a log entry is missing. In a complete snapshot, it has expired.
@@ -62,7 +65,7 @@ impl Snapshot {
     }
 }
 
-/// Describes one state of a catalog, or one manifest.
+/// Describes the state of a catalog after a `put` or an earlier release's commit, or one manifest.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Revision {
     pub file_id: FileId,
@@ -87,7 +90,13 @@ fn migrate_manifest(reader: ManifestReader, depth: u32, table: &Table) -> std::i
     for entry in reader {
         let (ManifestEntry { path, digest }, mut change) = (entry?, Change::default());
         let attributes = Attributes { origin: Origin::Manifest, ..Attributes::default() };
-        change.set_entry(&Entry { path: path.into_bytes(), digest, modified_at_ms, expires_at_ms: None, attributes });
+        change.repeat_entry(&Entry {
+            path: path.into_bytes(),
+            digest,
+            modified_at_ms,
+            expires_at_ms: None,
+            attributes,
+        });
         table.insert_records(change.0);
     }
     Ok(())
@@ -95,7 +104,7 @@ fn migrate_manifest(reader: ManifestReader, depth: u32, table: &Table) -> std::i
 
 impl Catalog {
     /// Reads the description of the head or manifest `file_id`.
-    pub async fn read_revision(&self, file_id: FileId) -> Result<Revision, ClientError> {
+    pub(crate) async fn read_revision(&self, file_id: FileId) -> Result<Revision, ClientError> {
         let snapshot = self.snapshot.lock().clone();
         Ok(match self.read_revision_file(&snapshot, file_id).await? {
             RevisionFile::Head(Head { previous_id, root_names, changed_path_count, .. }) => {
@@ -160,7 +169,7 @@ impl Catalog {
         snapshot.file_ids.push(file.file_id);
         match content {
             RevisionFile::Head(mut head) => {
-                let is_unplaced = |run: &mut Run| matches!(run.order.time, RunTime::Commit { time_ms: None, .. });
+                let is_unplaced = |run: &mut Run| matches!(run.order.time, RunTime::Assigned { time_ms: None, .. });
                 snapshot.unplaced_runs.extend(head.idle_runs.extract_if(.., is_unplaced).map(|run| (file.mark, run)));
                 snapshot.has_writer_times |= head.log_state.is_none();
                 if let Some(mut state) = head.log_state {
@@ -171,6 +180,11 @@ impl Catalog {
                     union.former_secrets.extend(state.former_secrets);
                     union.clock_ms = union.clock_ms.max(state.clock_ms);
                 }
+                if let Some(range) = head.log_range {
+                    snapshot.end_position = snapshot.end_position.max(range.end_position);
+                    snapshot.deferred_locations.extend(range.deferred_locations);
+                }
+                snapshot.absorbed_position = snapshot.end_position;
                 snapshot.head.idle_runs.extend(head.idle_runs);
                 snapshot.head.merges.extend(head.merges);
                 snapshot.head.charges.extend(head.charges);

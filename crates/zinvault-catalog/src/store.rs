@@ -47,14 +47,16 @@ pub trait CatalogStore: Send + Sync {
     async fn find_last_change(&self, account: &AccountKey) -> Height;
     /// Returns the height of some final block, without any I/O.
     fn get_final_height(&self) -> Height;
-    /// Estimates the timestamp of a block of this moment, without any I/O. `None` if no catalog log is known to exist.
-    fn estimate_log_time(&self) -> Option<u64>;
-    /// Returns whether the network is known to have catalog logs.
-    async fn has_log(&self) -> bool;
     /// Reads and verifies the entries of `locations`. An expired location has none.
     async fn read_log(&self, account: &AccountKey, locations: &[LogLocation]) -> Vec<LocationResult>;
-    /// Returns once the standalone `entry` is saved.
-    async fn write_entry(&self, account: &Arc<AccountKey>, entry: Bytes) -> Result<SavedEntry, ClientError>;
+    /// Returns once `entry` is saved: attached to the deal of the new file `listing`, or else standalone.
+    async fn write_entry(
+        &self,
+        account: &Arc<AccountKey>,
+        entry: Bytes,
+        listing: Option<Bytes>,
+    ) -> Result<SavedEntry, ClientError>;
+
     /// Returns once `action` or another record has used `nonce`.
     async fn submit_action(&self, account: &AccountKey, nonce: u64, action: AccountAction) -> Result<(), ClientError>;
     /// See [`Client::find_deal`].
@@ -70,8 +72,9 @@ pub trait CatalogStore: Send + Sync {
     ) -> Result<DealEntry, ClientError>;
     /// See [`Network::compute_price`].
     fn compute_price(&self, size: u64) -> Credits;
-    /// Computes the price of a standalone entry of `size` bytes.
-    fn compute_entry_price(&self, size: u64) -> Credits;
+    /// See [`Network::compute_entry_price`].
+    fn compute_entry_price(&self, size: u64, is_attached: bool) -> Credits;
+
     /// Returns the size of the largest file that can be stored.
     fn max_file_size(&self) -> u64;
     /// Returns the lowest known `retention_ms`.
@@ -90,6 +93,10 @@ pub(crate) struct NetworkStore {
 }
 
 impl NetworkStore {
+    pub fn new(client: Weak<Client>, network: &Network, account: &Arc<AccountKey>) -> Arc<Self> {
+        Arc::new(Self { client, network: network.clone(), account: account.clone(), newest_account: Mutex::default() })
+    }
+
     fn get_client(&self) -> Result<Arc<Client>, ClientError> {
         self.client.upgrade().ok_or_else(|| ClientError::Catalog("the catalog's client has been dropped".into()))
     }
@@ -116,20 +123,12 @@ impl CatalogStore for NetworkStore {
     }
 
     async fn find_last_change(&self, account: &AccountKey) -> Height {
-        let (Ok(client), true) = (self.get_client(), self.has_log().await) else { return 0 };
+        let Ok(client) = self.get_client() else { return 0 };
         client.find_last_log_change(account.id).await
     }
 
     fn get_final_height(&self) -> Height {
         self.get_client().map_or(0, |client| client.get_finalized_height())
-    }
-
-    fn estimate_log_time(&self) -> Option<u64> {
-        Some(self.get_client().ok()?.estimate_network_time())
-    }
-
-    async fn has_log(&self) -> bool {
-        true
     }
 
     async fn read_log(&self, account: &AccountKey, locations: &[LogLocation]) -> Vec<LocationResult> {
@@ -139,12 +138,22 @@ impl CatalogStore for NetworkStore {
         }
     }
 
-    async fn write_entry(&self, account: &Arc<AccountKey>, entry: Bytes) -> Result<SavedEntry, ClientError> {
-        let request = UploadRequest {
-            min_sequence: STANDALONE_ENTRY_SEQUENCE,
-            ..UploadRequest::from_bytes(account.clone(), entry)
+    async fn write_entry(
+        &self,
+        account: &Arc<AccountKey>,
+        entry: Bytes,
+        listing: Option<Bytes>,
+    ) -> Result<SavedEntry, ClientError> {
+        let request = match listing {
+            Some(file) => {
+                UploadRequest { catalog_entry: Some(entry), ..UploadRequest::from_bytes(account.clone(), file) }
+            }
+            None => UploadRequest {
+                min_sequence: STANDALONE_ENTRY_SEQUENCE,
+                ..UploadRequest::from_bytes(account.clone(), entry)
+            },
         };
-        Ok((&self.get_client()?.save_deal(&request).await?).into())
+        Ok((&self.get_client()?.save_catalog_file(request).await?).into())
     }
 
     async fn submit_action(&self, account: &AccountKey, nonce: u64, action: AccountAction) -> Result<(), ClientError> {
@@ -173,8 +182,8 @@ impl CatalogStore for NetworkStore {
         self.network.compute_price(size)
     }
 
-    fn compute_entry_price(&self, size: u64) -> Credits {
-        self.network.compute_entry_price(size, false)
+    fn compute_entry_price(&self, size: u64, is_attached: bool) -> Credits {
+        self.network.compute_entry_price(size, is_attached)
     }
 
     fn max_file_size(&self) -> u64 {

@@ -1,13 +1,12 @@
 //! Catalogs of several processes over one store in memory.
 
-mod adoption;
-mod confirmation;
 mod expiry;
 mod history;
+mod legacy;
 mod log;
 mod model;
 mod renewal;
-mod resumed_price;
+
 mod settings;
 mod write_order;
 
@@ -43,11 +42,11 @@ impl Fixture {
         Catalog::open(self.store.clone(), self.account.clone(), Some(directory.path().into())).unwrap()
     }
 
-    /// Publishes one file from a new process, and returns the head's id.
+    /// Publishes one file and a checkpoint from a new process, and returns the head's id.
     async fn publish_file(&self, path: &str, deal: &DealEntry) -> FileId {
         let catalog = self.open_catalog();
         add_file(&catalog, path, deal).await;
-        catalog.publish_changes().await.unwrap();
+        catalog.commit_changes().await;
         self.store.0.lock().account.as_ref().unwrap().manifest.unwrap()
     }
 
@@ -73,13 +72,27 @@ impl Fixture {
     }
 }
 
+impl Catalog {
+    /// Publishes the queued changes, and stores a checkpoint if the catalog is complete.
+    async fn commit_changes(&self) {
+        self.publish_changes().await.unwrap();
+        let view = self.fetch_view().await.unwrap();
+        if let (Some(position), Ok(())) = (view.snapshot.end_position.checked_sub(1), view.check_complete()) {
+            self.absorb_location(position).await.unwrap();
+        }
+        // A lost race leaves charges.
+        self.publish_changes().await.unwrap();
+        self.fetch_view().await.unwrap();
+    }
+}
+
 fn make_deal(number: u64) -> DealEntry {
     MemoryStore::build_deal(number)
 }
 
 async fn add_file(catalog: &Catalog, path: &str, deal: &DealEntry) {
     let naming = Naming { path: Some(path.into()), ..Naming::default() };
-    catalog.apply_change(catalog.fetch_view().await.unwrap().describe_upload(deal, naming).await).await.unwrap();
+    catalog.queue_change(catalog.fetch_view().await.unwrap().describe_upload(deal, naming).await);
 }
 
 async fn list_sizes(view: &View, prefix: &str) -> Vec<(String, u64)> {
@@ -96,26 +109,33 @@ async fn random_changes_match_a_map_and_each_commit_costs_its_quote() {
     let (writers, mut expected, mut number) = ([fixture.open_catalog(), fixture.open_catalog()], BTreeMap::new(), 0);
     let (mut deal_count, mut has_resumed_merge) = (0, false);
     for _ in 0..150 {
-        let (catalog, draft) = (&writers[random.random_range(0..2)], Draft::default());
+        let catalog = &writers[random.random_range(0..2)];
         let change_count = if random.random_ratio(1, 10) { 100 } else { random.random_range(1..5) };
         let mut change = Change::default();
         for _ in 0..change_count {
             let path = format!("{}/{}", random.random_range(0..10), random.random_range(0..100));
             number += 1;
             if random.random_ratio(1, 5) {
-                change.remove_entry(path.as_bytes(), number);
+                change.add_deletion(path.as_bytes(), number);
                 expected.remove(&path);
             } else {
                 change.add_deal(&make_deal(number));
-                change.set_entry(&Entry::new(path.clone().into(), &make_deal(number), Attributes::default(), number));
+                change.repeat_entry(&Entry::new(
+                    path.clone().into(),
+                    &make_deal(number),
+                    Attributes::default(),
+                    number,
+                ));
                 expected.insert(path, number);
                 deal_count += 1;
             }
         }
-        draft.add_change(change.clone());
-        let (quote, paid_before) = (catalog.quote_draft(draft).await.unwrap(), fixture.store.0.lock().paid_credits);
-        catalog.apply_change(change).await.unwrap();
+        let (mut quote, paid_before) =
+            (catalog.quote_write(&change.clone().into(), false).unwrap(), fixture.store.0.lock().paid_credits);
+        catalog.queue_change(change);
         catalog.publish_changes().await.unwrap();
+        quote += catalog.quote_checkpoint().await.unwrap();
+        catalog.commit_changes().await;
         assert_eq!(fixture.store.0.lock().paid_credits - paid_before, quote);
         assert!(quote < 100_000 + 8000 * change_count, "{change_count} changes cost {quote}");
         let head = &catalog.get_local_view().snapshot.head;
@@ -144,42 +164,41 @@ async fn concurrent_writers_lose_no_entry_and_store_no_plaintext() {
     let publish_file = async |number| fixture.publish_file(&format!("confidential{number}"), &make_deal(number)).await;
     futures::future::join_all((1..=4).map(publish_file)).await;
     assert_eq!(fixture.describe_catalog().await, "confidential1=1 confidential2=2 confidential3=3 confidential4=4");
-    let files = &fixture.store.0.lock().files;
-    assert!(files.len() > 4, "no writer lost a race");
-    assert!(files.values().all(|bytes| memchr::memmem::find(bytes, b"confidential").is_none()));
+    let state = fixture.store.0.lock();
+    assert!(
+        state
+            .files
+            .values()
+            .map(|file| &file[..])
+            .chain(state.entries.iter().map(|entry| &entry.bytes[..]))
+            .all(|bytes| memchr::memmem::find(bytes, b"confidential").is_none())
+    );
 }
 
 #[tokio::test(start_paused = true)]
-async fn writer_that_is_killed_at_any_step_is_resumed_and_pays_once() {
-    for (kill_time_ms, lacks_log) in [0, 500, 1500].into_iter().flat_map(|time_ms| [(time_ms, false), (time_ms, true)])
-    {
-        let (fixture, directory) = (Fixture::new(), tempfile::tempdir().unwrap());
-        fixture.store.0.lock().lacks_log = lacks_log;
+async fn checkpoint_that_is_killed_at_any_step_is_paid_for_once() {
+    for kill_time_ms in [0, 500, 1500] {
+        let fixture = Fixture::new();
+        log::write_file(&fixture.open_catalog(), "a", 1).await;
         fixture.store.0.lock().write_delay = Duration::from_secs(1);
-        let catalog = fixture.open_catalog_in(&directory);
-        add_file(&catalog, "a", &make_deal(1)).await;
-        assert_eq!(fixture.open_catalog_in(&directory).count_unpublished_records(), 0, "a live log was adopted");
-        tokio::time::timeout(Duration::from_millis(kill_time_ms), catalog.publish_changes()).await.unwrap_err();
-        add_file(&catalog, "b", &make_deal(2)).await;
-        drop(catalog);
-        fixture.open_catalog_in(&directory).publish_changes().await.unwrap();
-        assert_eq!(fixture.describe_catalog().await, "a=1 b=2");
+        tokio::time::timeout(Duration::from_millis(kill_time_ms), fixture.open_catalog().absorb_location(0))
+            .await
+            .unwrap_err();
+        fixture.assert_listing("a=1").await;
         let charges = fixture.open_catalog().fetch_view().await.unwrap().list_charges().await;
-        let expected_price = charges[0].1 + charges[1].1;
-        assert_eq!(fixture.store.0.lock().paid_credits, expected_price, "kill_time_ms {kill_time_ms}");
-        assert_eq!(fixture.open_catalog_in(&directory).count_unpublished_records(), 0);
+        assert_eq!(fixture.store.0.lock().paid_credits, charges[0].1 + charges[1].1, "kill_time_ms {kill_time_ms}");
     }
 }
 
 #[tokio::test]
-async fn commits_of_changes_with_one_time_have_separate_charges() {
-    let catalog = Fixture::new().open_catalog();
-    let time_ms = compute_next_time(None);
+async fn checkpoints_of_one_time_have_separate_charges() {
+    let fixture = Fixture::new();
+    crate::time::set_current_time_ms(1 << 41);
     for path in ["a", "b"] {
-        log::add_timed_file(&catalog, path, 1, time_ms).await;
-        catalog.publish_changes().await.unwrap();
+        fixture.publish_file(path, &make_deal(1)).await;
     }
-    assert_eq!(catalog.get_local_view().list_charges().await.len(), 2);
+    // Each checkpoint also has the sum of its entries.
+    assert_eq!(fixture.open_catalog().fetch_view().await.unwrap().list_charges().await.len(), 4);
 }
 
 #[tokio::test]
@@ -189,17 +208,17 @@ async fn commit_without_changes_is_charged_on_the_current_day() {
     let (catalog, first_day) = (fixture.open_catalog(), crate::time::get_current_time_ms() / 86_400_000);
     catalog.rotate_key(&Keyring::from_seed(&[9; 32])).await.unwrap();
     let charges = catalog.fetch_view().await.unwrap().list_charges().await;
-    assert_eq!(charges.iter().filter(|(time_ms, _)| time_ms / 86_400_000 >= first_day).count(), 2, "{charges:?}");
+    assert_eq!(charges.iter().filter(|(time_ms, _)| time_ms / 86_400_000 >= first_day).count(), 3, "{charges:?}");
 }
 
 #[tokio::test]
-async fn flipped_bit_in_the_outbox_or_the_cache_loses_nothing() {
+async fn flipped_bit_in_the_cache_loses_nothing() {
     let (fixture, directory) = (Fixture::new(), tempfile::tempdir().unwrap());
     fixture.publish_file("published", &make_deal(1)).await;
-    add_file(&fixture.open_catalog_in(&directory), "unpublished", &make_deal(2)).await;
+    fixture.open_catalog_in(&directory).fetch_view().await.unwrap();
     let files = walkdir::WalkDir::new(directory.path()).into_iter().flatten().filter(|it| it.file_type().is_file());
     let paths: Vec<_> = files.map(walkdir::DirEntry::into_path).collect();
-    assert_eq!(paths.len(), 2);
+    assert_eq!(paths.len(), 1);
     for path in paths {
         let intact = std::fs::read(&path).unwrap();
         for offset in (0..intact.len()).step_by(7) {
@@ -207,7 +226,7 @@ async fn flipped_bit_in_the_outbox_or_the_cache_loses_nothing() {
             damaged[offset] ^= 1 << (offset % 8);
             std::fs::write(&path, damaged).unwrap();
             let view = fixture.open_catalog_in(&directory).fetch_view().await.unwrap();
-            let expected = [("published".into(), 1), ("unpublished".into(), 2)];
+            let expected = [("published".into(), 1)];
             assert_eq!(list_sizes(&view, "").await, expected, "offset {offset} of {path:?}");
         }
         std::fs::write(&path, intact).unwrap();
@@ -242,7 +261,7 @@ async fn unreadable_files_block_no_writer_and_no_merge_drops_their_records() {
     let unavailable_id = fixture.publish_file("b", &make_deal(2)).await;
     fixture.store.0.lock().unavailable_ids.insert(unavailable_id);
     fixture.publish_file("c", &make_deal(3)).await;
-    assert_eq!(fixture.describe_catalog().await, "c=3!");
+    assert_eq!(fixture.describe_catalog().await, "b=2 c=3!");
 
     fixture.store.0.lock().unavailable_ids.clear();
     let denied_file = fixture.store.0.lock().files.remove(&denied_id).unwrap();
@@ -264,25 +283,24 @@ async fn renewed_files_keep_their_paths_when_the_old_catalog_files_expire() {
     let view = catalog.fetch_view().await.unwrap();
     for number in [1, 2] {
         let renewal = DealEntry { sequence: 1, height: 100, ..make_deal(number) };
-        catalog.apply_change(view.describe_renewal(&renewal).await).await.unwrap();
+        catalog.queue_change(view.describe_renewal(&renewal).await);
     }
-    // The publication is one that was interrupted and is resumed.
-    catalog.outbox.freeze_batch().await;
     catalog.publish_changes().await.unwrap();
     fixture.store.0.lock().files.retain(|file_id, _| !old_files.contains_key(file_id));
+    fixture.store.0.lock().entries[3].leaves.entry.expires_at_ms = 0;
     assert_eq!(fixture.describe_catalog().await, "renewed=1 replaced=3");
 }
 
 #[tokio::test(start_paused = true)]
 async fn rotation_beside_a_writer_keeps_every_entry_and_hides_later_ones_from_the_old_key() {
     let (fixture, new_keyring) = (Fixture::new(), Keyring::from_seed(&[2; 32]));
-    fixture.store.0.lock().lacks_log = true;
+
     fixture.publish_file("a", &make_deal(1)).await;
     fixture.store.0.lock().write_delay = Duration::from_secs(1);
     let catalog = fixture.open_catalog();
     // This writer replaces the head that the new key can read, just before the rotation is submitted.
     let write_file = async {
-        tokio::time::sleep(Duration::from_millis(1500)).await;
+        tokio::time::sleep(Duration::from_millis(500)).await;
         fixture.store.0.lock().write_delay = Duration::ZERO;
         fixture.publish_file("b", &make_deal(2)).await
     };
@@ -295,14 +313,47 @@ async fn rotation_beside_a_writer_keeps_every_entry_and_hides_later_ones_from_th
 }
 
 #[tokio::test]
+async fn rotation_while_the_head_is_unreachable_loses_no_name() {
+    let (fixture, new_keyring) = (Fixture::new(), Keyring::from_seed(&[2; 32]));
+    let head_id = fixture.publish_file("a", &make_deal(1)).await;
+    for path in ["b", "c"] {
+        log::write_file(&fixture.open_catalog(), path, 2).await;
+    }
+    fixture.store.0.lock().unavailable_ids.insert(head_id);
+    fixture.open_catalog().rotate_key(&new_keyring).await.unwrap();
+    fixture.store.0.lock().unavailable_ids.clear();
+    let rotated = Fixture { account: AccountKey::new(new_keyring, Some(fixture.account.id)), ..fixture };
+    rotated.assert_listing("a=1 b=2 c=2").await;
+}
+
+#[tokio::test]
+async fn record_that_this_release_does_not_know_survives_checkpoints() {
+    let (fixture, mut change) = (Fixture::new(), Change::default());
+    let (catalog, key) = (fixture.open_catalog(), [&b"F"[..], &make_deal(1).file_id.0, &[200]].concat());
+    change.add_record(key.clone(), 0, 0, &7_u8);
+    catalog.queue_change(change);
+    catalog.commit_changes().await;
+    for _ in 0..10 {
+        fixture.publish_file("a", &make_deal(1)).await;
+    }
+    let view = fixture.open_catalog().fetch_view().await.unwrap();
+    assert_eq!(
+        (
+            view.sources.get_value(key).await.unwrap()[17],
+            view.find_file(&make_deal(1).file_id).await.unwrap().deals.len()
+        ),
+        (7, 1)
+    );
+}
+
+#[tokio::test]
 async fn listed_upload_changes_nothing() {
     let fixture = Fixture::new();
     fixture.publish_file("a", &make_deal(1)).await;
     let catalog = fixture.open_catalog();
-    add_file(&catalog, "a", &make_deal(1)).await;
-    let view = catalog.get_local_view();
+    let view = catalog.fetch_view().await.unwrap();
     assert!(view.describe_upload(&make_deal(1), Naming::default()).await.0.is_empty());
-    assert_eq!(catalog.count_unpublished_records(), 0);
+    assert!(view.describe_upload(&make_deal(1), log::build_write("a").naming.unwrap()).await.only_keeps_paths());
     assert_eq!(view.describe_upload(&make_deal(2), Naming::default()).await.0.len(), 3);
 }
 

@@ -14,21 +14,7 @@ use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::{AccountId, Credits, FileId};
 
 use super::store::NetworkStore;
-use super::{Catalog, Change, ListedFile, Naming, PendingWrite, StampedWrite, View, Write};
-
-const MAX_EARLIER_WRITE_POLLS: usize = 60;
-
-/// The encoded length of a [`DealEntry`].
-const DEAL_ENTRY_BYTES: u64 = 148;
-
-/// What an upload does if its account has stored the file before, and the catalog has it under the same name.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Repetition {
-    /// It writes and costs nothing, unless the name has had that content since before the write began.
-    Skip,
-    /// It writes the name again, which gets a new time.
-    Write,
-}
+use super::{Catalog, ListedFile, LogEntry, Naming, PendingWrite};
 
 struct OpenCatalog {
     catalog: Arc<Catalog>,
@@ -85,15 +71,6 @@ impl DealHistory for Catalogs {
         }
         view.check_complete().ok().map(|()| (file_ids, prices.into_iter().map(i128::from).sum()))
     }
-
-    /// Lists `deal` with the account's next changes.
-    fn record_refund(&self, deal: &DealEntry) {
-        if let Some(catalog) = self.find_catalog(&deal.account_id) {
-            let mut change = Change::default();
-            change.add_refund(deal);
-            catalog.outbox.insert_records(change.0);
-        }
-    }
 }
 
 fn get_catalogs(client: &Client) -> &Catalogs {
@@ -141,23 +118,16 @@ pub trait CatalogClient {
         write: &PendingWrite,
     ) -> impl Future<Output = Result<Receipt, ClientError>> + Send;
 
-    /// Gives a resumed `write` without a time of acceptance the time of its stamp's block, so that it replaces no later
-    /// change. It waits out an outage of the network.
-    fn limit_resumed_write(&self, write: &mut PendingWrite) -> impl Future<Output = ()> + Send;
-
-    /// Estimates the price of `write` for a file that is new if `is_new_file`, and otherwise stored already.
-    fn quote_write(&self, catalog: &Catalog, write: &Write, is_new_file: bool) -> Result<Credits, ClientError>;
-
     /// Computes the price of [`Self::upload_file`] with its entry, and of a compaction that the entry makes due.
     fn quote_unnamed_upload(
         &self,
         request: &UploadRequest,
     ) -> impl Future<Output = Result<Credits, ClientError>> + Send;
 
-    /// Publishes all applied changes, and finishes the compactions that are due. Call it before the program ends.
+    /// Publishes all queued changes, and finishes the compactions that are due. Call it before the program ends.
     fn publish_catalogs(&self) -> impl Future<Output = Result<(), ClientError>> + Send;
 
-    /// Returns the directory of the cache and the unpublished changes of `account_id`, if there is a data directory.
+    /// Returns the directory of the cache of `account_id`, if there is a data directory.
     fn get_catalog_directory(&self, account_id: &AccountId) -> Option<PathBuf>;
 }
 
@@ -167,13 +137,7 @@ impl CatalogClient for Client {
         match get_catalogs(self).by_account.lock().entry(account.id) {
             Entry::Occupied(entry) if is_current(entry.get()) => Ok(entry.get().catalog.clone()),
             entry => {
-                let (client, network) = (get_catalogs(self).client.clone(), self.network().clone());
-                let store = Arc::new(NetworkStore {
-                    client,
-                    network,
-                    account: account.clone(),
-                    newest_account: Mutex::default(),
-                });
+                let store = NetworkStore::new(get_catalogs(self).client.clone(), self.network(), account);
                 let directory = self.get_catalog_directory(&account.id);
                 let catalog = Arc::new(Catalog::open(store, account.clone(), directory)?);
                 entry.insert_entry(OpenCatalog { catalog: catalog.clone(), publisher: None });
@@ -189,11 +153,9 @@ impl CatalogClient for Client {
     async fn upload_named_file(&self, request: &UploadRequest, naming: Naming) -> Result<Receipt, ClientError> {
         let catalog = self.open_catalog(&request.account)?;
         get_catalogs(self).start_publisher(&request.account.id);
-        // Without a new time, the path could lose to a late write of another process.
-        let repetition = if naming.path.is_some() { Repetition::Write } else { Repetition::Skip };
         let write = catalog.begin_write(naming.into());
         let receipt = self.upload_with_write(&catalog, request, &write).await?;
-        catalog.finish_upload(&write, &receipt, repetition).await.map(|_| receipt)
+        catalog.finish_upload(&write, &receipt).await.map(|_| receipt)
     }
 
     async fn upload_with_write(
@@ -212,25 +174,9 @@ impl CatalogClient for Client {
         request: &UploadRequest,
         write: &PendingWrite,
     ) -> Result<Receipt, ClientError> {
-        write.wait_until_unblocked().await;
-        let catalog_entry = catalog.store.has_log().await.then(|| catalog.start_entry(write, None)).transpose()?;
+        let catalog_entry = Some(catalog.start_entry(write, &Box::pin(catalog.prepare_attempt(write)).await)?);
         let request = UploadRequest { catalog_entry, ..request.clone() };
         catalog.compaction.watch_write(Box::pin(self.save_deal(&request))).await.inspect_err(|_| write.mark_settled())
-    }
-
-    async fn limit_resumed_write(&self, write: &mut PendingWrite) {
-        let stamped = &mut write.stamped;
-        while stamped.write.accepted_at_ms.is_none() && stamped.write.is_unconditional_on_a_path() {
-            match self.fetch_block_time(stamped.stamp.series_id.height.max(1)).await {
-                Ok(time_ms) => stamped.write.accepted_at_ms = Some(time_ms),
-                Err(_) => tokio::time::sleep(self.network().time_unit()).await,
-            }
-        }
-    }
-
-    fn quote_write(&self, catalog: &Catalog, write: &Write, is_new_file: bool) -> Result<Credits, ClientError> {
-        let size = catalog.measure_entry(write.clone())? + if is_new_file { 0 } else { DEAL_ENTRY_BYTES };
-        Ok(self.network().compute_entry_price(size, is_new_file))
     }
 
     async fn quote_unnamed_upload(&self, request: &UploadRequest) -> Result<Credits, ClientError> {
@@ -239,13 +185,13 @@ impl CatalogClient for Client {
         if catalog.may_have_path(&request.digest.file_id).await && file_price == 0 {
             return Ok(0);
         }
-        let entry_price = self.quote_write(&catalog, &Naming::default().into(), file_price > 0)?;
+        let entry_price = catalog.quote_write(&Naming::default().into(), file_price > 0)?;
         Ok(file_price + entry_price + catalog.quote_compaction().await?)
     }
 
     async fn publish_catalogs(&self) -> Result<(), ClientError> {
         let catalogs: Vec<_> = get_catalogs(self).by_account.lock().values().map(|open| open.catalog.clone()).collect();
-        futures::future::try_join_all(catalogs.iter().map(|catalog| catalog.publish_changes())).await?;
+
         futures::future::try_join_all(catalogs.iter().map(|catalog| catalog.compact_if_due())).await.map(drop)
     }
 
@@ -256,29 +202,6 @@ impl CatalogClient for Client {
     }
 }
 
-impl View {
-    /// Returns whether the resumed write `stamped` has not applied, and the content of its path is older. A write that
-    /// another process accepted between them would then replace that content.
-    pub(crate) async fn needs_new_time(&self, stamped: &StampedWrite) -> bool {
-        let StampedWrite { stamp, write } = stamped;
-        let Some(path) = write.list_paths().next() else { return false };
-        let last_write = stamp.series_id.search_all_runs(&self.sources).await;
-        let is_later = |entry: super::Entry| write.get_time_limit().is_some_and(|it| entry.modified_at_ms >= it);
-        last_write.is_none_or(|(counter, _)| counter < stamp.counter)
-            && !self.find_entry(path).await.is_some_and(is_later)
-    }
-
-    /// Returns whether `file_id` is the current content of any path.
-    pub(crate) async fn has_path(&self, file_id: &FileId) -> bool {
-        for version in self.find_file(file_id).await.unwrap_or_default().versions {
-            if self.find_entry(&version.path).await.is_some_and(|entry| entry.digest.file_id == *file_id) {
-                return true;
-            }
-        }
-        false
-    }
-}
-
 impl Catalog {
     /// Returns whether `file_id` may be the content of some path, so that an unnamed upload of it adds none.
     pub async fn may_have_path(&self, file_id: &FileId) -> bool {
@@ -286,70 +209,51 @@ impl Catalog {
         view.has_path(file_id).await || view.check_complete().is_err()
     }
 
-    /// Returns whether `receipt` proves the entry of `write`, from this process or from its first.
+    /// Returns whether `receipt` proves the last entry that was sent for `write`.
     pub fn is_attached(&self, write: &PendingWrite, receipt: &Receipt) -> bool {
-        let is_proven = |stamped| {
-            let entry = self.encrypt_entry(stamped, None);
-            entry.is_ok_and(|entry| receipt.catalog_entry_id() == Some(blake3::hash(&entry).into()))
-        };
-        is_proven(write.as_stamped().clone()) || write.list_original_forms().any(is_proven)
+        write.is_last_entry(receipt.catalog_entry_id())
     }
 
     /// Ends the `abandoned` write. It is forgotten at once if `receipt` has its entry or that of its `replacement`.
     pub fn release_abandoned_write(&self, abandoned: PendingWrite, replacement: &PendingWrite, receipt: &Receipt) {
-        if self.is_attached(&abandoned, receipt) {
-            self.finish_entry(&abandoned, receipt.into());
-        } else if self.is_attached(replacement, receipt) {
-            abandoned.mark_settled();
+        if self.is_attached(&abandoned, receipt) || self.is_attached(replacement, receipt) {
+            self.note_saved_entry(&abandoned, receipt.into());
         }
     }
 
-    /// Returns once the network has `write` for the file of `receipt`. The result is `false` if its guard has failed.
+    /// Like [`Catalog::apply_write`], for the file of `receipt`.
     ///
-    /// That takes no time if the receipt proves the write's entry. Otherwise the file was stored before, or the network
-    /// has no catalog logs.
-    pub async fn finish_upload(
-        &self,
-        write: &PendingWrite,
-        receipt: &Receipt,
-        repetition: Repetition,
-    ) -> Result<bool, ClientError> {
-        let (deal, stamped) = (receipt.entry(), write.as_stamped());
+    /// If the receipt proves the write's entry, it sends none unless that was rejected. Otherwise the file was stored before.
+    pub async fn finish_upload(&self, write: &PendingWrite, receipt: &Receipt) -> Result<bool, ClientError> {
+        let deal = receipt.entry();
         if self.is_attached(write, receipt) {
-            self.finish_entry(write, receipt.into());
-            return Box::pin(self.read_outcome(write)).await;
+            let attempt = LogEntry { deal: Some(*deal), ..self.get_first_attempt(write).await };
+            return self.finish_write(write, attempt, receipt.into()).await;
         }
-        let is_listed = async {
-            // An earlier write may still replace the name. That of an identical request ends within moments.
-            for _ in 0..MAX_EARLIER_WRITE_POLLS {
-                if !self.series.lock().has_earlier_write(stamped) {
-                    break;
-                }
-                tokio::time::sleep(self.store.time_unit() / 20).await;
-            }
-            if self.series.lock().has_earlier_write(stamped) {
-                return false;
-            }
-            let Ok(view) = self.fetch_view().await else { return false };
-            // Unpublished changes do not count.
-            let view = self.build_view(view.snapshot, Vec::new());
-            let is_listed = match &stamped.write.naming {
-                Some(naming @ Naming { path: None, .. }) => view.has_upload(deal, naming).await,
-                Some(naming) => {
-                    view.has_upload(deal, naming).await
-                        && !view.needs_new_time(stamped).await
-                        && (!write.is_resumed || view.has_successful_write(&stamped.get_id()).await)
-                }
-                None => view.has_deal(deal).await,
-            };
-            is_listed && stamped.write.change.is_empty() && view.check_complete().is_ok()
-        };
-        if repetition == Repetition::Skip && Box::pin(is_listed).await {
+        if Box::pin(self.is_listed(write, deal)).await {
             write.mark_settled();
             return Ok(true);
         }
         // `receipt` may precede a renewal.
         let deal = Box::pin(self.get_recent_view().await.find_latest_deal(deal)).await;
         Box::pin(self.apply_write(write, Some(deal))).await
+    }
+
+    /// Returns whether `write` needs no entry. A new write of a path always does, since it must reject the earlier ones.
+    async fn is_listed(&self, write: &PendingWrite, deal: &DealEntry) -> bool {
+        if write.get_path().is_some() {
+            return write.is_resumed && self.get_recent_view().await.has_successful_write(write.get_id()).await;
+        }
+        let Ok(view) = self.fetch_view().await else { return false };
+        let is_listed = match &write.entry.naming {
+            // Its path may have been deleted since its first process listed it.
+            Some(_) if write.is_resumed => {
+                view.has_deal(deal).await
+                    && view.find_file(&deal.file_id).await.is_some_and(|file| !file.history.is_empty())
+            }
+            Some(naming) => view.has_upload(deal, naming).await,
+            None => view.has_deal(deal).await,
+        };
+        is_listed && write.entry.change.is_empty() && view.check_complete().is_ok()
     }
 }

@@ -10,12 +10,12 @@ use zinvault_ledger::ids::{Credits, FileId};
 
 use super::manifest_terms::TermCache;
 use super::records::{
-    BUCKET_SECTION, CHARGE_SECTION, FILE_SECTION, NAME_SECTION, RENEWAL_SECTION, Rank, build_deal_key, build_key,
-    decode_value,
+    BUCKET_SECTION, CHARGE_SECTION, DIRECTORY_SECTION, FILE_SECTION, NAME_SECTION, RENEWAL_SECTION, Rank,
+    SUCCESS_SECTION, build_deal_key, build_key, decode_value,
 };
 use super::snapshot::Snapshot;
-use super::tree::{Cursor, PROVISIONAL_TIME_FLAG, Sources};
-use super::{Attributes, Change, Entry, Guard, ListedDeal, ListedFile, Naming, Origin};
+use super::tree::{Cursor, Sources};
+use super::{Attributes, Change, Entry, Guard, ListedDeal, ListedFile, Naming, Origin, WriteId};
 use crate::time::get_current_time_ms;
 
 /// The sections with records that a user can list. The others only order writes or record prices.
@@ -24,7 +24,7 @@ const LISTED_SECTIONS: [u8; 4] = [BUCKET_SECTION, FILE_SECTION, NAME_SECTION, RE
 /// A cursor looks up the terms of this many paths for each entry that it has returned.
 const PREFETCH_FACTOR: usize = 8;
 
-/// One published state of a catalog, with this process's unpublished changes.
+/// One state of a catalog.
 ///
 /// A query leaves out the records of a catalog file that it cannot read. [`View::check_complete`] reports that.
 #[derive(Clone)]
@@ -59,12 +59,6 @@ impl RenewalRules {
             versions => versions.iter().any(|version| is_path_renewed(&version.path)),
         }
     }
-}
-
-/// Returns the time for a new change, which its position in the log then replaces. Among unpublished changes, it
-/// follows that at `previous_time_ms`.
-pub fn compute_next_time(previous_time_ms: Option<u64>) -> u64 {
-    get_current_time_ms().max(previous_time_ms.map_or(0, |time_ms| time_ms + 1)) | PROVISIONAL_TIME_FLAG
 }
 
 /// Returns whether `path` equals `tree_path` or lies below it. Every path lies below the empty one.
@@ -137,7 +131,7 @@ impl FileCursor {
 }
 
 impl View {
-    /// Returns the id of the published state.
+    /// Returns the id of the checkpoint.
     pub fn revision_id(&self) -> Option<FileId> {
         self.snapshot.head_id
     }
@@ -166,7 +160,7 @@ impl View {
         if head.list_runs().any(|run| run.max_expiry_ms > get_current_time_ms()) {
             return false;
         }
-        // `self.sources` may have unpublished changes, or only the entries of an earlier time.
+        // `self.sources` may have only the entries of an earlier time.
         let tables = vec![migrated_records.clone(), log.records.clone()];
         let published = Self { sources: Sources::new(&self.sources.reader, head.list_runs(), tables), ..self.clone() };
         for section in LISTED_SECTIONS {
@@ -197,48 +191,32 @@ impl View {
 
     /// Finds the current entry at `path`.
     pub async fn find_entry(&self, path: &[u8]) -> Option<Entry> {
-        self.find_entry_to_replace(path).await.0
-    }
-
-    /// Like [`View::find_entry`], and returns the time for a change that replaces the entry or its deletion.
-    pub async fn find_entry_to_replace(&self, path: &[u8]) -> (Option<Entry>, u64) {
-        let (entry, time_ms) = self.find_last_change(path).await;
-        (entry, compute_next_time(Some(time_ms)))
+        self.find_last_change(path).await.0
     }
 
     /// Like [`View::find_entry`], and returns the time of the entry or its deletion, or else zero.
     pub(crate) async fn find_last_change(&self, path: &[u8]) -> (Option<Entry>, u64) {
-        self.decode_name(path, self.sources.get_value(build_key(NAME_SECTION, path)).await).await
-    }
-
-    async fn decode_name(&self, path: &[u8], value: Option<bytes::Bytes>) -> (Option<Entry>, u64) {
-        let value = value.unwrap_or_default();
+        let value = self.sources.get_value(build_key(NAME_SECTION, path)).await.unwrap_or_default();
         let time_ms = Rank::split_value(&value).map_or(0, |(rank, _)| rank.time_ms);
         let entry = OptionFuture::from(Entry::decode(path, &value).map(|entry| Box::pin(self.resolve_term(entry, 0))));
         (entry.await, time_ms)
     }
 
-    /// Like [`View::find_entry`], and returns the guard for a write that depends on the result.
-    ///
-    /// An expired record, which another reader may have in its cache, does not fail it. The view's own time would be too
-    /// late a bound, because a write that is resumed afterwards keeps an earlier one.
-    pub async fn find_guarded_entry(&self, path: &[u8]) -> (Option<Entry>, Guard) {
-        let (value, has_expired_run) = self.sources.search_key(build_key(NAME_SECTION, path)).await;
-        let (entry, mut time_ms) = self.decode_name(path, value).await;
-        if has_expired_run || self.snapshot.has_missing_source() {
-            time_ms = time_ms.max(self.snapshot.max_expired_record_time_ms);
-        }
-        (entry, Guard { path: path.to_vec(), time_ms })
+    /// Returns the guard for a write that depends on what this view shows.
+    pub fn get_guard(&self) -> Guard {
+        Guard(self.snapshot.end_position)
     }
 
-    /// Like [`View::find_entry`], and returns a guard that only a change after this view's state fails.
-    ///
-    /// An expired record, which another reader may have in its cache, does not fail it. A catalog that has expired as
-    /// a whole has no time to compare with, and gives no guard.
-    pub async fn find_entry_with_state_guard(&self, path: &[u8]) -> (Option<Entry>, Option<Guard>) {
-        let (entry, mut guard) = self.find_guarded_entry(path).await;
-        guard.time_ms = guard.time_ms.max(self.snapshot.get_clock());
-        (entry, (!self.has_expired_clock()).then_some(guard))
+    /// Returns whether the named upload `write_id` has listed its content, as the current or as an earlier version.
+    pub async fn has_successful_write(&self, write_id: WriteId) -> bool {
+        self.sources.get_value(build_key(SUCCESS_SECTION, &write_id.to_bytes())).await.is_some()
+            || Box::pin(self.has_legacy_success(write_id)).await
+    }
+
+    /// Returns whether some `put` has stored a directory as `name`, and had a local file for each path below it.
+    pub async fn is_stored_directory(&self, name: &[u8]) -> bool {
+        self.sources.get_value(build_key(DIRECTORY_SECTION, name)).await.is_some()
+            || self.has_directory_confirmation(name).await
     }
 
     /// Lists every file with its deals and paths.
@@ -262,23 +240,18 @@ impl View {
     }
 
     async fn read_settings(&self, section: u8, prefix: &[u8]) -> BTreeMap<Vec<u8>, Setting> {
-        let (mut cursor, mut settings) = (self.sources.open_cursor(build_key(section, prefix)), BTreeMap::new());
-        while let Some((key, value)) = cursor.read_record().await {
-            if let Some((Rank { time_ms, .. }, is_enabled)) = decode_value(&value) {
-                settings.insert(key[1..].to_vec(), Setting { time_ms, is_enabled });
-            }
-        }
-        settings
+        let records = self.sources.read_records(build_key(section, prefix)).await.into_iter();
+        let settings = records.filter_map(|(key, value)| Some((key[1..].to_vec(), decode_value(&value)?)));
+        settings.map(|(name, (Rank { time_ms, .. }, is_enabled))| (name, Setting { time_ms, is_enabled })).collect()
     }
 
-    /// Lists the time of each commit, and what it paid for the catalog's own files. Log entries are listed one by one,
-    /// and as one sum once a commit has absorbed them.
+    /// Lists the time of each checkpoint, and what it paid for the catalog's own files. Log entries are listed one by one,
+    /// and as one sum once a checkpoint has absorbed them.
     pub async fn list_charges(&self) -> Vec<(u64, Credits)> {
         let head_charges = self.snapshot.head.charges.iter();
         let mut charges =
             Vec::from_iter(head_charges.map(|it| (it.time_ms, it.previous_id.unwrap_or_default(), it.price)));
-        let mut cursor = self.sources.open_cursor(vec![CHARGE_SECTION]);
-        while let Some((key, value)) = cursor.read_record().await {
+        for (key, value) in self.sources.read_records(vec![CHARGE_SECTION]).await {
             let id = key.last_chunk().map_or(FileId::ZERO, |bytes| zinvault_ledger::Hash(*bytes));
             charges.extend(decode_value(&value).map(|(rank, price)| (rank.time_ms, id, price)));
         }
@@ -286,7 +259,7 @@ impl View {
         // Racing writers may store the same file, for which the account pays once.
         let (mut listed_ids, mut prices) = (std::collections::HashSet::new(), BTreeMap::<_, Credits>::new());
         for (time_ms, id, price) in charges {
-            let is_for_entries = id == super::commit_content::ENTRY_CHARGE_ID;
+            let is_for_entries = id == super::checkpoint::ENTRY_CHARGE_ID;
             if is_for_entries || listed_ids.insert(id) {
                 *prices.entry((time_ms, !is_for_entries)).or_default() += price;
             }
@@ -295,13 +268,25 @@ impl View {
         charges.chain(self.snapshot.log.charges.iter().copied()).collect()
     }
 
-    /// Builds the change that lists the saved `deal` under `naming`. It is empty if the catalog says so already.
+    /// Builds the change that lists the saved `deal` under `naming`. If the catalog says so already, it adds no version.
     pub async fn describe_upload(&self, deal: &DealEntry, naming: Naming) -> Change {
-        let mut change = Change::default();
-        if !self.has_upload(deal, &naming).await {
-            let (_, time_ms) = self.find_entry_to_replace(naming.path.as_deref().unwrap_or_default()).await;
+        let (mut change, is_listed) = (Change::default(), self.has_upload(deal, &naming).await);
+        let old_entry = OptionFuture::from(naming.path.as_deref().map(|path| self.find_entry(path))).await.flatten();
+        if let Some(path) = naming.path.as_deref().filter(|_| is_listed) {
+            change.keep_path(path);
+        } else if !is_listed {
+            let entry = naming.into_entry(&self.find_latest_deal(deal).await, 0);
             change.add_deal(deal);
-            change.set_entry(&naming.into_entry(&self.find_latest_deal(deal).await, time_ms));
+            match old_entry
+                .filter(|old_entry| differs_only_in_origin(old_entry, &entry) && self.check_complete().is_ok())
+            {
+                Some(Entry { modified_at_ms, .. }) => {
+                    // Of two values with one rank, that with the greater origin wins.
+                    change.keep_path(&entry.path);
+                    change.repeat_entry(&Entry { modified_at_ms, ..entry });
+                }
+                None => change.set_entry(&entry),
+            }
         }
         change
     }
@@ -319,18 +304,25 @@ impl View {
         }
     }
 
-    /// Returns whether the catalog is known to list `deal` under `naming` now, and no unreadable or unpublished
-    /// change of another process may replace it.
+    /// Returns whether the catalog is known to list `deal` under `naming` now, and no unreadable change may replace it.
     pub async fn has_upload(&self, deal: &DealEntry, naming: &Naming) -> bool {
         match &naming.path {
             Some(path) => {
                 let Some(entry) = self.find_entry(path).await else { return false };
-                is_unchanged(&entry, deal, &naming.attributes)
-                    && !Box::pin(self.has_open_intent(&entry)).await
-                    && self.check_complete().is_ok()
+                is_unchanged(&entry, deal, &naming.attributes) && self.check_complete().is_ok()
             }
             None => self.has_deal(deal).await && Box::pin(self.has_path(&deal.file_id)).await,
         }
+    }
+
+    /// Returns whether `file_id` is the current content of any path.
+    pub(crate) async fn has_path(&self, file_id: &FileId) -> bool {
+        for version in self.find_file(file_id).await.unwrap_or_default().versions {
+            if self.find_entry(&version.path).await.is_some_and(|entry| entry.digest.file_id == *file_id) {
+                return true;
+            }
+        }
+        false
     }
 
     /// Returns whether `deal` is listed. For a new deal it reads no file, since older runs cannot contain it.
@@ -349,4 +341,11 @@ fn is_unchanged(entry: &Entry, deal: &DealEntry, attributes: &Attributes) -> boo
         _ => entry.attributes == *attributes,
     };
     entry.digest.file_id == deal.file_id && has_deal && has_attributes
+}
+
+/// Returns whether `new_entry` is what `put` lists for the unchanged upload `old_entry`.
+fn differs_only_in_origin(old_entry: &Entry, new_entry: &Entry) -> bool {
+    old_entry.attributes.origin == Origin::Upload
+        && matches!(new_entry.attributes.origin, Origin::LocalPath(_))
+        && (old_entry.digest, old_entry.expires_at_ms) == (new_entry.digest, new_entry.expires_at_ms)
 }

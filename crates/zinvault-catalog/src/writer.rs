@@ -1,118 +1,167 @@
-//! Takes a write from its stamp to the proof that the network has it.
+//! The one write path: takes a write through its attempts, until the network has it or has refused it.
+//!
+//! `tests/write_model` checks these rules, and journal/catalog-as-log-replay.md has the counterexample for each.
 
-mod conditional;
-
+use std::collections::HashSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+
+use tokio::time::Instant;
 use zinvault_client::ClientError;
 use zinvault_client::wire::{ErrorCode, WireError};
-use zinvault_ledger::catalog_log::MAX_ENTRY_BYTES;
+use zinvault_ledger::catalog_log::{LogPosition, MAX_ENTRY_BYTES};
 use zinvault_ledger::codec;
 use zinvault_ledger::deal::DealEntry;
-use zinvault_ledger::ids::Credits;
+use zinvault_ledger::ids::{Credits, FileId, Height};
 
-use super::publish::Purpose;
-use super::series::{SeriesTable, WriteState};
-use super::snapshot::Snapshot;
-use super::store::SavedEntry;
-use super::tree::PROVISIONAL_TIME_FLAG;
-use super::write::{LogEntry, SeriesId};
-use super::{Attributes, Catalog, CatalogStore, Change, StampedWrite, Write};
+use crate::entry::LogEntry;
+use crate::records::{KeyHash, hash_path};
+use crate::replay::{Status, WriteId};
+use crate::session::{Session, WriteState};
+use crate::store::SavedEntry;
+use crate::tree::build_listing;
+use crate::versions::{Versions, load_versions};
+use crate::{Attributes, Catalog, CatalogStore, Change, Naming, Write, legacy};
 
 /// An entry that has been sent is saved within this many time units with blocks, or never, since its deal expires.
 const ABANDONED_WRITE_TIME_UNITS: u32 = 60;
+/// After this time without a read of the log, a new write takes the last known length.
+const VERSION_TIMEOUT: Duration = Duration::from_secs(1);
+/// A longer change becomes a listing, which pays the price of a file but is not copied by a checkpoint.
+const MAX_INLINE_BYTES: usize = 16 << 10;
 
-/// After this time, a writer continues without an entry that it can do without.
-const OPTIONAL_ENTRY_TIME_UNITS: u32 = 30;
-
-/// A write that has begun. Later writes of the process to the same path supersede it.
+/// A write that has begun. Later writes of the process to the same path take effect after it.
 pub struct PendingWrite {
-    pub(crate) stamped: StampedWrite,
-    /// Set if an earlier process has stamped the write, and may have given its id to a client.
+    /// The first attempt. Unless the write is resumed or conditional, `state` has its `if_version`.
+    pub(crate) entry: LogEntry,
+    /// Replaces `entry` on the network, for a write that an earlier release has spooled.
+    pub(crate) legacy_write: Option<Box<legacy::StampedWrite>>,
     pub(crate) is_resumed: bool,
-    /// Set while an entry may be on its way to the log.
-    is_in_flight: AtomicBool,
-    series: Arc<Mutex<SeriesTable>>,
-    store: Arc<dyn CatalogStore>,
+    /// The hash of the entry that was sent last, while it may be on its way to the log.
+    sent_entry_id: Mutex<Option<FileId>>,
+    may_retry: AtomicBool,
+    refused_keys: OnceLock<HashSet<KeyHash>>,
+    /// Its keys, and its counter in [`Session::pending_writes`].
+    registration: (Vec<KeyHash>, u64),
     state: Arc<WriteState>,
-    /// The earlier writes that must end before this one is sent.
-    blocking_writes: Vec<Arc<WriteState>>,
-    /// The earlier guarded writes. Their guards order them while the process runs, but not against a resumed write.
-    guarded_ids: Vec<SeriesId>,
+    session: Arc<Mutex<Session>>,
+    store: Arc<dyn CatalogStore>,
+}
+
+/// The result of an attempt.
+#[derive(Default)]
+struct Outcome {
+    rejected_keys: HashSet<KeyHash>,
+    /// The keys for which a later write of the process makes it fail.
+    preempted_keys: HashSet<KeyHash>,
+    is_undecided: bool,
+    /// The length of the log that shows this result.
+    end_position: LogPosition,
 }
 
 impl PendingWrite {
-    /// Returns what [`Catalog::resume_write`] needs after a restart: a write that replaces no change after its start.
-    pub fn to_resumable(&self) -> StampedWrite {
-        let mut stamped = self.stamped.clone();
-        stamped.write.accepted_at_ms = stamped.write.accepted_at_ms.map(|time_ms| time_ms & !PROVISIONAL_TIME_FLAG);
-        stamped.stamp.superseded_ids.extend(&self.guarded_ids);
-        stamped
+    /// Returns the write's id, which is the same after a restart or a key rotation.
+    pub fn get_id(&self) -> WriteId {
+        self.entry.write_id
     }
 
-    /// Lists the forms in which the write's first process may have sent it. The number of ids that
-    /// [`PendingWrite::to_resumable`] has appended to `superseded_ids` is unknown.
-    pub(crate) fn list_original_forms(&self) -> impl Iterator<Item = StampedWrite> {
-        let mut stamped = self.stamped.clone();
-        stamped.write.accepted_at_ms = stamped.write.accepted_at_ms.map(|time_ms| time_ms | PROVISIONAL_TIME_FLAG);
-        (0..=stamped.stamp.superseded_ids.len()).rev().map(move |id_count| {
-            stamped.stamp.superseded_ids.truncate(id_count);
-            stamped.clone()
-        })
+    pub fn get_path(&self) -> Option<&[u8]> {
+        self.entry.get_path()
+    }
+
+    pub fn is_conditional(&self) -> bool {
+        self.entry.is_conditional
+    }
+
+    /// Returns whether the write has ended without changing `path`, which is one of its paths.
+    pub fn is_refused(&self, path: &[u8]) -> bool {
+        self.refused_keys.get().is_some_and(|keys| keys.contains(&hash_path(path)))
+    }
+
+    /// Lets a later conditional write of the process make this one fail, instead of waiting for it.
+    pub fn allow_preemption(&self) {
+        self.state.is_preemptible.store(true, Ordering::Relaxed);
+    }
+
+    /// Declares that the client has left. A rejected attempt is then not repeated, since it could replace a later write.
+    pub fn stop_retries(&self) {
+        self.may_retry.store(false, Ordering::Relaxed);
     }
 
     /// Declares that the write is not sent again, so that no later write waits for it.
     pub fn mark_abandoned(&self) {
-        if self.is_in_flight.load(Ordering::Relaxed) {
-            self.series.lock().add_abandoned_write(&self.stamped);
+        if let (Some(Naming { path: Some(path), attributes }), true) = (self.entry.naming.clone(), self.is_in_flight())
+        {
+            self.session.lock().abandoned_writes.insert(self.get_id(), (path, attributes));
         }
-        self.state.end_signal.cancel();
-    }
-
-    /// Declares that an earlier process may have sent the write.
-    pub fn mark_sent(&self) {
-        self.is_in_flight.store(true, Ordering::Relaxed);
-    }
-
-    pub(crate) async fn wait_until_unblocked(&self) {
-        for write in &self.blocking_writes {
-            write.end_signal.cancelled().await;
-        }
-    }
-
-    /// Returns the write with its stamp.
-    pub fn as_stamped(&self) -> &StampedWrite {
-        &self.stamped
+        let _ = self.state.end_signal.set(());
     }
 
     /// Replaces the attributes of the naming. Call it before the write is sent.
     pub fn set_attributes(&mut self, attributes: Attributes) {
-        self.stamped.write.naming.get_or_insert_default().attributes = attributes;
+        self.entry.naming.get_or_insert_default().attributes = attributes;
     }
 
     /// Replaces the naming by `change`, which must have the same path. Call it before the write is sent.
     pub fn replace_naming(&mut self, change: Change) {
-        (self.stamped.write.naming, self.stamped.write.change) = (None, change);
+        (self.entry.naming, self.entry.change) = (None, change);
     }
 
     /// Adds `change`, which must have no path. Call it before the write is sent.
     pub fn add_change(&mut self, change: Change) {
-        self.stamped.write.change.0.extend(change.0);
+        self.entry.change.append(change);
+    }
+
+    fn is_in_flight(&self) -> bool {
+        self.sent_entry_id.lock().is_some()
+    }
+
+    pub(crate) fn is_last_entry(&self, entry_id: Option<FileId>) -> bool {
+        entry_id.is_some() && *self.sent_entry_id.lock() == entry_id
     }
 
     pub(crate) fn mark_settled(&self) {
-        self.is_in_flight.store(false, Ordering::Relaxed);
+        *self.sent_entry_id.lock() = None;
+    }
+
+    /// Judges the attempts from `if_version` on. The first of them is in the block of `first_height`.
+    fn judge_attempts(
+        &self,
+        versions: &Versions,
+        keys: &[KeyHash],
+        if_version: LogPosition,
+        first_height: Height,
+    ) -> Outcome {
+        let (mut outcome, may_yield) = (Outcome::default(), !self.entry.is_conditional && !self.is_resumed);
+        for key in keys {
+            let successor = || versions.find_successor(key, self.get_id(), if_version, Some(first_height));
+            match versions.find_outcome(key, self.get_id(), if_version) {
+                Status::Applied => {}
+                Status::Rejected if let Some(successor) = successor().filter(|_| may_yield) => {
+                    // Otherwise this write counts as the version before its successor.
+                    outcome.preempted_keys.extend((successor.is_conditional || self.entry.is_atomic).then_some(key));
+                }
+                status => {
+                    outcome.is_undecided |= status == Status::Undecided;
+                    outcome.rejected_keys.insert(*key);
+                }
+            }
+        }
+        outcome
     }
 }
 
 impl Drop for PendingWrite {
     fn drop(&mut self) {
         self.mark_abandoned();
-        let (stamped, series, store) = (std::mem::take(&mut self.stamped), self.series.clone(), self.store.clone());
-        match tokio::runtime::Handle::try_current().ok().filter(|_| *self.is_in_flight.get_mut()) {
+        let (write_id, session, store) = (self.get_id(), self.session.clone(), self.store.clone());
+        let (keys, counter) = &self.registration;
+        keys.iter().for_each(|key| drop(session.lock().pending_writes.remove(&(*key, *counter))));
+        match tokio::runtime::Handle::try_current().ok().filter(|_| self.is_in_flight()) {
             Some(runtime) => drop(runtime.spawn(async move {
                 let mut unit_count = 0;
                 while unit_count < ABANDONED_WRITE_TIME_UNITS {
@@ -120,73 +169,115 @@ impl Drop for PendingWrite {
                     tokio::time::sleep(store.time_unit()).await;
                     unit_count += u32::from(store.get_final_height() > height);
                 }
-                series.lock().remove_write(&stamped);
+                session.lock().abandoned_writes.remove(&write_id);
             })),
-            None => series.lock().remove_write(&stamped),
+            None => drop(session.lock().abandoned_writes.remove(&write_id)),
         }
     }
-}
-
-/// A write that waits for a commit.
-pub(crate) struct QueuedWrite {
-    pub entry: LogEntry,
-    pub is_applied: OnceLock<bool>,
 }
 
 impl Catalog {
-    /// Gives `write` its place among the process's writes, without any I/O.
-    pub fn begin_write(&self, mut write: Write) -> PendingWrite {
-        let log_time_ms = self.store.estimate_log_time();
-        let snapshot = self.snapshot.lock().clone();
-        let final_height = snapshot.height.max(self.store.get_final_height());
-        write.set_start_time(self.estimate_start_time(&snapshot));
-        let (height, mut series) = (log_time_ms.map_or(0, |_| final_height), self.series.lock());
-        let (blocking_writes, stamped) = (series.list_blocking_writes(&write), series.stamp_write(write, height));
-        let state = series.count_write(&stamped, Some(stamped.stamp.counter));
-        let mut write = self.track_write(stamped, state, blocking_writes);
-        write.guarded_ids = series.list_guarded_ids(&write.stamped.write);
+    /// Orders `write` among the process's writes, without any I/O.
+    pub fn begin_write(&self, write: Write) -> PendingWrite {
+        self.track_write(LogEntry::new(WriteId::default(), write), None)
+    }
+
+    /// Like [`Catalog::begin_write`], for a conditional write with an id from [`Catalog::wait_for_writes`].
+    pub fn begin_write_as(&self, write_id: WriteId, write: Write) -> PendingWrite {
+        self.track_write(LogEntry::new(write_id, write), Some(write_id))
+    }
+
+    /// Continues a write of an earlier process, from the result of [`Catalog::get_first_attempt`].
+    ///
+    /// It takes effect at most once, and fails if its path has changed since that process accepted it.
+    pub fn resume_write(&self, entry: LogEntry) -> PendingWrite {
+        let (write_id, start_height) = (entry.write_id, entry.start_height);
+        let mut write = self.track_write(entry, Some(write_id));
+        (write.is_resumed, write.entry.start_height) = (true, start_height);
         write
     }
 
-    /// Estimates the network's time, which is later than every change in `snapshot`.
-    pub(crate) fn estimate_start_time(&self, snapshot: &Snapshot) -> u64 {
-        self.store.estimate_log_time().unwrap_or_else(crate::time::get_current_time_ms).max(snapshot.get_clock() + 1)
-    }
-
-    /// Continues a write of an earlier process. It takes effect at most once.
-    pub fn resume_write(&self, stamped: StampedWrite) -> PendingWrite {
-        let state = self.series.lock().count_write(&stamped, None);
-        let mut write = self.track_write(stamped, state, Vec::new());
-        write.is_resumed = true;
-        write
-    }
-
-    fn track_write(
-        &self,
-        stamped: StampedWrite,
-        state: Arc<WriteState>,
-        blocking_writes: Vec<Arc<WriteState>>,
-    ) -> PendingWrite {
-        let (series, store) = (self.series.clone(), self.store.clone());
+    fn track_write(&self, mut entry: LogEntry, write_id: Option<WriteId>) -> PendingWrite {
+        let (keys, is_conditional, mut session) = (entry.list_keys(), entry.is_conditional, self.session.lock());
+        let own_id = session.allocate_id();
+        (entry.write_id, entry.start_height) = (write_id.unwrap_or(own_id), self.store.get_final_height());
+        let mut state = Arc::<WriteState>::default();
+        if is_conditional || keys.is_empty() {
+            let _ = state.if_version.set(entry.if_version);
+        } else {
+            state = Arc::new(WriteState { if_version: session.get_version(), ..WriteState::default() });
+            session.pending_writes.extend(keys.iter().map(|key| ((*key, own_id.counter), state.clone())));
+            session.last_write_time = Some(Instant::now());
+            self.tail.poll_signal.notify_one();
+        }
         PendingWrite {
-            stamped,
+            entry,
+            legacy_write: None,
             is_resumed: false,
-            is_in_flight: false.into(),
-            series,
-            store,
+            sent_entry_id: Mutex::default(),
+            may_retry: true.into(),
+            refused_keys: OnceLock::new(),
+            registration: (keys, own_id.counter),
             state,
-            blocking_writes,
-            guarded_ids: Vec::new(),
+            session: self.session.clone(),
+            store: self.store.clone(),
         }
     }
 
-    /// Lists the attributes of the abandoned writes to `path` that may still take effect.
-    pub fn list_abandoned_writes(&self, path: &[u8]) -> Vec<Attributes> {
-        self.series.lock().list_abandoned_writes(path)
+    /// Returns the first attempt of `write`, which is what [`Catalog::resume_write`] needs after a restart.
+    pub async fn get_first_attempt(&self, write: &PendingWrite) -> LogEntry {
+        if write.is_resumed {
+            return write.entry.clone();
+        }
+        let read_log = async {
+            let _guard = self.tail.read_lock.lock().await;
+            Box::pin(self.extend_tail(0)).await
+        };
+        tokio::select! {
+            biased;
+            _ = write.state.if_version.wait() => {}
+            _ = tokio::time::timeout(VERSION_TIMEOUT, read_log) => self.session.lock().set_end_position(0),
+        }
+        LogEntry { if_version: *write.state.if_version.wait().await, ..write.entry.clone() }
     }
 
-    pub(crate) fn encrypt_entry(&self, stamped: StampedWrite, deal: Option<DealEntry>) -> Result<Bytes, ClientError> {
-        let entry = self.secret.encrypt_entry(codec::encode(&LogEntry { stamped, deal }));
+    /// Builds the attempt that this process sends first.
+    ///
+    /// A resumed write saves an entry even if its condition has failed, which cancels the attempts of its first process.
+    pub(crate) async fn prepare_attempt(&self, write: &PendingWrite) -> LogEntry {
+        let (mut entry, keys) = (self.get_first_attempt(write).await, &write.registration.0);
+        while write.is_resumed && write.legacy_write.is_none() && !keys.is_empty() {
+            let (versions, end_position, result) = self.read_versions(keys, entry.if_version).await;
+            let evaluate_key =
+                |key| versions.evaluate_condition(key, entry.write_id, entry.if_version, entry.is_conditional);
+            let status = keys.iter().map(evaluate_key).max().unwrap_or(Status::Applied);
+            if end_position >= entry.if_version && (status != Status::Undecided || result.is_ok()) {
+                (entry.if_version, entry.is_history_only) = (end_position, status != Status::Applied);
+                entry.attempt_nonce = rand::random();
+                break;
+            }
+            tokio::time::sleep(self.store.time_unit() / 4).await;
+        }
+        entry
+    }
+
+    /// Loads the versions of `keys` from a recent view. Returns the view's length, and whether it is complete.
+    async fn read_versions(
+        &self,
+        keys: &[KeyHash],
+        if_version: LogPosition,
+    ) -> (Versions, LogPosition, Result<(), ClientError>) {
+        let (view, keys) = (self.get_recent_view().await, keys.iter().copied().collect());
+        let end_position = view.snapshot.end_position;
+        let mut versions = Box::pin(load_versions(&view.sources, &keys, if_version..end_position)).await;
+        if view.snapshot.height < self.min_height.load(Ordering::Relaxed) {
+            versions.horizon = LogPosition::MAX;
+        }
+        (versions, end_position, view.check_complete())
+    }
+
+    pub(crate) fn encrypt_entry(&self, plaintext: Vec<u8>) -> Result<Bytes, ClientError> {
+        let entry = self.secret.encrypt_entry(plaintext);
         if entry.len() as u64 > MAX_ENTRY_BYTES {
             let message = format!("the catalog entry has {} bytes, above the limit of {MAX_ENTRY_BYTES}", entry.len());
             return Err(ClientError::Refused(WireError::new(ErrorCode::BadRequest, message)));
@@ -194,80 +285,148 @@ impl Catalog {
         Ok(entry.into())
     }
 
-    /// Returns the size of the attached entry for `write`.
-    pub(crate) fn measure_entry(&self, mut write: Write) -> Result<u64, ClientError> {
-        write.set_start_time(0);
-        Ok(self.encrypt_entry(StampedWrite { write, ..Default::default() }, None)?.len() as u64)
+    /// Encrypts `attempt`, which is about to be sent for `write`.
+    pub(crate) fn start_entry(&self, write: &PendingWrite, attempt: &LogEntry) -> Result<Bytes, ClientError> {
+        let legacy_plaintext = write.legacy_write.as_ref().map(|stamped| codec::encode(&(stamped, attempt.deal)));
+        let entry = self.encrypt_entry(legacy_plaintext.unwrap_or_else(|| codec::encode(attempt)))?;
+        *write.sent_entry_id.lock() = Some(blake3::hash(&entry).into());
+        Ok(entry)
     }
 
-    /// Computes the price of a standalone entry with `change`.
-    pub fn quote_standalone_entry(&self, change: Change) -> Result<Credits, ClientError> {
-        Ok(self.store.compute_entry_price(self.measure_entry(change.into())?))
+    /// Declares that the first process of the resumed `write` may have sent it, and that this one does not.
+    pub fn abandon_resumed_write(&self, write: &PendingWrite) {
+        drop(self.start_entry(write, &write.entry));
+        write.mark_abandoned();
     }
 
-    /// Builds the entry that is about to be sent for `write`.
-    pub(crate) fn start_entry(&self, write: &PendingWrite, deal: Option<DealEntry>) -> Result<Bytes, ClientError> {
-        write.mark_sent();
-        self.encrypt_entry(write.stamped.clone(), deal)
+    /// Moves a long change of `attempt` into a listing, and returns the listing's file.
+    fn extract_listing(&self, attempt: &LogEntry) -> Option<(LogEntry, Bytes)> {
+        (attempt.naming.is_none() && attempt.change.count_bytes() > MAX_INLINE_BYTES).then(|| {
+            // Its absence is an error until all that the catalog lists has expired, since it may replace any of that.
+            let min_expiry_ms = self.snapshot.lock().clone().compute_max_expiry();
+            let (listing, file) = build_listing(&self.secret, &attempt.change, &attempt.list_keys(), min_expiry_ms);
+            (LogEntry { change: Change::default(), listing: Some(listing), ..attempt.clone() }, file)
+        })
     }
 
-    /// Notes that the log has the entry of `write`.
-    pub(crate) fn finish_entry(&self, write: &PendingWrite, saved: SavedEntry) {
+    /// Computes the price of one attempt of `write`. `is_attached` says that it goes with a new file's deal.
+    pub fn quote_write(&self, write: &Write, is_attached: bool) -> Result<Credits, ClientError> {
+        self.quote_attempt(&LogEntry::new(WriteId::default(), write.clone()), is_attached)
+    }
+
+    /// Like [`Catalog::quote_write`], for a write that has begun.
+    pub fn quote_pending_write(&self, write: &PendingWrite, is_attached: bool) -> Result<Credits, ClientError> {
+        self.quote_attempt(&write.entry, is_attached)
+    }
+
+    fn quote_attempt(&self, attempt: &LogEntry, is_attached: bool) -> Result<Credits, ClientError> {
+        let measure_entry =
+            |entry: &LogEntry| Ok::<_, ClientError>(self.encrypt_entry(codec::encode(entry))?.len() as u64);
+        if let Some((entry, file)) = &self.extract_listing(attempt) {
+            return Ok(self.store.compute_price(file.len() as u64)
+                + self.store.compute_entry_price(measure_entry(entry)?, true));
+        }
+        let deal_length = if attempt.naming.is_some() && !is_attached { DEAL_ENTRY_BYTES } else { 0 };
+        Ok(self.store.compute_entry_price(measure_entry(attempt)? + deal_length, is_attached))
+    }
+
+    async fn send_attempt(&self, write: &PendingWrite, attempt: &LogEntry) -> Result<SavedEntry, ClientError> {
+        let (entry, listing_file) = match self.extract_listing(attempt) {
+            Some((entry, file)) => (self.start_entry(write, &entry)?, Some(file)),
+            None => (self.start_entry(write, attempt)?, None),
+        };
+        let saving = self.store.write_entry(&self.account, entry, listing_file.clone());
+        let saved = self.compaction.watch_write(saving).await.inspect_err(|_| write.mark_settled())?;
+        if let Some(file) = listing_file {
+            self.reader.cache_file(blake3::hash(&file).into(), file).await;
+        }
+        Ok(saved)
+    }
+
+    /// Returns once the network has `write`, which names the saved `deal` if it has a naming. The result is `false` if
+    /// it has failed for some path, because it is conditional, resumed, preempted or abandoned.
+    ///
+    /// It waits out an outage of the network. After the future is dropped, the write may still take effect, but it
+    /// replaces no write that begins afterwards.
+    pub async fn apply_write(&self, write: &PendingWrite, deal: Option<DealEntry>) -> Result<bool, ClientError> {
+        let attempt = LogEntry { deal, ..Box::pin(self.prepare_attempt(write)).await };
+        let saved = Box::pin(self.send_attempt(write, &attempt)).await?;
+        self.finish_write(write, attempt, saved).await
+    }
+
+    pub(crate) fn note_saved_entry(&self, write: &PendingWrite, saved: SavedEntry) {
         write.mark_settled();
         self.min_height.fetch_max(saved.log_height, Ordering::Relaxed);
         self.compaction.count_entry(saved);
     }
 
-    /// Returns once the network has `write`, which names the saved `deal` if it has a naming. The result is `false`
-    /// if its guard has failed.
-    ///
-    /// It waits out an outage of the network. After the future is dropped, the write may still take effect.
-    pub async fn apply_write(&self, write: &PendingWrite, deal: Option<DealEntry>) -> Result<bool, ClientError> {
-        write.wait_until_unblocked().await;
-        if !self.store.has_log().await
-            && let Some(is_applied) = Box::pin(self.commit_write(write, deal)).await?
-        {
-            return Ok(is_applied);
+    /// Reads the result of the `saved` attempt of `write`, and sends its rejected keys again while that is allowed.
+    pub(crate) async fn finish_write(
+        &self,
+        write: &PendingWrite,
+        mut attempt: LogEntry,
+        mut saved: SavedEntry,
+    ) -> Result<bool, ClientError> {
+        let (first_height, mut refused_keys) = (saved.recorded_height, HashSet::new());
+        loop {
+            self.note_saved_entry(write, saved);
+            let if_version = if write.is_resumed { write.entry.if_version } else { attempt.if_version };
+            let Outcome { rejected_keys, preempted_keys, end_position, .. } =
+                Box::pin(self.read_outcome(write, &attempt.list_keys(), if_version, first_height, saved.log_height))
+                    .await;
+            refused_keys.extend(preempted_keys);
+            let may_retry = write.may_retry.load(Ordering::Relaxed) && !write.is_resumed && !attempt.is_conditional;
+            if rejected_keys.is_empty() || !may_retry || attempt.is_atomic && !refused_keys.is_empty() {
+                refused_keys.extend(rejected_keys);
+                return Ok(write.refused_keys.get_or_init(|| refused_keys).is_empty());
+            }
+            attempt.change.retain_keys(|key| rejected_keys.contains(key));
+            attempt
+                .naming
+                .take_if(|naming| naming.path.as_deref().is_none_or(|it| !rejected_keys.contains(&hash_path(it))));
+            (attempt.if_version, attempt.attempt_nonce) = (end_position, attempt.attempt_nonce + 1);
+            attempt.deal.take_if(|_| attempt.naming.is_none());
+            saved = Box::pin(self.send_attempt(write, &attempt)).await?;
         }
-        let saving = self.store.write_entry(&self.account, self.start_entry(write, deal)?);
-        self.finish_entry(write, self.compaction.watch_write(saving).await?);
-        Box::pin(self.read_outcome(write)).await
     }
 
-    /// Returns whether the log has an entry with `change` within a timeout. It needs no lock and starts no compaction.
-    pub(crate) async fn try_append_entry(&self, change: Change) -> bool {
-        let (write, timeout) = (self.begin_write(change.into()), OPTIONAL_ENTRY_TIME_UNITS * self.store.time_unit());
-        let Ok(entry) = self.start_entry(&write, None) else { return false };
-        let result = tokio::time::timeout(timeout, self.store.write_entry(&self.account, entry)).await;
-        result.is_ok_and(|result| result.map(|saved| self.finish_entry(&write, saved)).is_ok())
-    }
-
-    /// Returns `None` if the network has been upgraded meanwhile.
-    async fn commit_write(&self, write: &PendingWrite, deal: Option<DealEntry>) -> Result<Option<bool>, ClientError> {
-        let entry = LogEntry { stamped: write.stamped.clone(), deal };
-        let queued = Arc::new(QueuedWrite { entry, is_applied: OnceLock::new() });
-        self.queued_writes.lock().push(Arc::downgrade(&queued));
-        while queued.is_applied.get().is_none() && !self.store.has_log().await {
-            let paid_prices = self.publication_lock.lock().await;
-            if queued.is_applied.get().is_none() {
-                match self.publish_locked(Purpose::Changes, &paid_prices).await {
-                    Err(ClientError::Unavailable(_)) => tokio::time::sleep(self.store.time_unit()).await,
-                    result => drop(result?),
+    /// Waits until the result is known, or until its evidence has expired, which readers count as a rejection.
+    async fn read_outcome(
+        &self,
+        write: &PendingWrite,
+        keys: &[KeyHash],
+        if_version: LogPosition,
+        first_height: Height,
+        log_height: Height,
+    ) -> Outcome {
+        while !keys.is_empty() {
+            if write.legacy_write.is_some() {
+                let view = self.get_recent_view().await;
+                if view.has_successful_write(write.get_id()).await {
+                    break;
+                } else if view.check_complete().is_ok() {
+                    return Outcome { rejected_keys: keys.iter().copied().collect(), ..Outcome::default() };
+                }
+            } else {
+                // A conditional writer has a view already, and its next condition needs one with this write.
+                if !write.is_conditional() && self.wait_for_tail(log_height).await.is_ok() {
+                    let (versions, end_position) = &*self.tail.state.lock();
+                    let outcome = write.judge_attempts(versions, keys, if_version, first_height);
+                    if !outcome.is_undecided {
+                        return Outcome { end_position: *end_position, ..outcome };
+                    }
+                }
+                let (versions, end_position, result) = self.read_versions(keys, if_version).await;
+                let outcome = write.judge_attempts(&versions, keys, if_version, first_height);
+                if !outcome.is_undecided || result.is_ok() && versions.horizon <= end_position {
+                    return Outcome { end_position, ..outcome };
                 }
             }
+            tokio::time::sleep(self.store.time_unit() / 4).await;
         }
-        Ok(queued.is_applied.get().copied())
-    }
-
-    /// Returns whether `write`, which the log has, was applied. Only a write with a guard reads the log.
-    pub(crate) async fn read_outcome(&self, write: &PendingWrite) -> Result<bool, ClientError> {
-        if write.stamped.write.guard.is_none() {
-            return Ok(true);
-        }
-        let view = self.get_recent_view().await;
-        let last_write = write.stamped.stamp.series_id.find_last_write(&view.sources).await;
-        view.check_complete()?;
-        let build_error = || ClientError::Catalog("the catalog lacks an entry that has been saved".into());
-        last_write.map(|(_, time_ms)| time_ms.is_some()).ok_or_else(build_error)
+        Outcome::default()
     }
 }
+
+/// The encoded length of a [`DealEntry`].
+const DEAL_ENTRY_BYTES: u64 = 148;

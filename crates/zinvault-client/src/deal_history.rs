@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::Weak;
 
 use async_trait::async_trait;
-use zinvault_ledger::deal::DealEntry;
+
 use zinvault_ledger::ids::{AccountId, FileId};
 
 use crate::receipt::ReceiptProofs;
@@ -35,8 +35,6 @@ pub trait DealHistory: Any + Send + Sync {
     /// Lists the files of `account_id`, and the total price of its saved deals, those of the history itself included.
     /// Returns `None` if there are over `max_file_count` files, or if some cannot be read.
     async fn list_paid_files(&self, account_id: &AccountId, max_file_count: usize) -> Option<(Vec<FileId>, i128)>;
-    /// Notes that the ledger has refunded `deal`.
-    fn record_refund(&self, deal: &DealEntry);
 }
 
 impl Client {

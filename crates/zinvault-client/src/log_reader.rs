@@ -25,10 +25,6 @@ const MAX_RECOVERING_NODES: usize = 3;
 pub struct AccountState {
     pub account: Account,
     pub height: Height,
-    /// Whether the network has catalog logs at that block.
-    pub has_log: bool,
-    /// Whether the network accepts `AccountAction::CommitWholeLog`.
-    pub has_exclusive_commits: bool,
 }
 
 /// The operators that last had the volumes of recently read log entries.
@@ -89,7 +85,7 @@ impl Client {
             self.check_account_id(account).await?;
         }
         let account = entry.unwrap_or_else(|| Account::new(account.keyring.public_key()));
-        Ok(AccountState { account, height, has_log: true, has_exclusive_commits: true })
+        Ok(AccountState { account, height })
     }
 
     /// Returns a hint of the last block, final or not, that changed the log of `account_id`.

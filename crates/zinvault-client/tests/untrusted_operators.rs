@@ -60,7 +60,8 @@ async fn expired_file_is_not_published() {
     for (path, deal) in [("dropped", MemoryStore::build_deal(1)), ("stored", stored_deal)] {
         change.set_entry(&Entry { expires_at_ms: Some(1), ..Entry::new(path.into(), &deal, Default::default(), 1) });
     }
-    catalog.apply_change(change).await.unwrap();
+    catalog.apply_write(&catalog.begin_write(change.into()), None).await.unwrap();
+    catalog.fetch_view().await.unwrap();
     let archive = zinvault_archive::Archive::new(client, account, directory.path());
     let entries = archive.list_stored_entries(&catalog.get_local_view(), b"").await.unwrap();
     assert_eq!(Vec::from_iter(entries.iter().map(|entry| &entry.path[..])), [b"stored"]);

@@ -64,6 +64,21 @@ impl Fixture {
         fixture
     }
 
+    /// Starts on a network with catalog logs, which a named upload needs.
+    async fn start_with_catalog_logs() -> Self {
+        let fixture = Self::start(GatewayLimits::default()).await;
+        let read_key = |account: &GatewayAccount| {
+            zinvault_client::key_file::read_key_file(&account.key_file).unwrap().public_key()
+        };
+        {
+            let mut chain = fixture.network.chain.lock();
+            chain.account_keys = fixture.config.accounts.iter().map(read_key).collect();
+            chain.state_version = Some(zinvault_ledger::version::PROTOCOL_VERSION);
+            (0..2).for_each(|_| chain.add_block());
+        }
+        fixture
+    }
+
     async fn restart_gateway(&mut self) {
         if let Some((shutdown_sender, task)) = self.server.take() {
             drop(shutdown_sender);
@@ -276,7 +291,7 @@ async fn stalled_downloads_and_verifications_do_not_refuse_others() {
 
 #[tokio::test]
 async fn name_that_is_not_utf8_is_refused() {
-    let fixture = Fixture::start(GatewayLimits::default()).await;
+    let fixture = Fixture::start_with_catalog_logs().await;
     expect_error(fixture.build_upload("first", "?name=M%FCller.pdf", b"x"), 400, "bad_request").await;
     fixture.expect_receipt(fixture.build_upload("first", "?name=M%C3%BCller.pdf", b"x"), 201, b"x").await;
 }
@@ -358,7 +373,7 @@ async fn known_receipt_does_not_replace_an_unreachable_earlier_or_later_one() {
 
 #[tokio::test]
 async fn repeated_upload_does_not_wait_for_frozen_nodes() {
-    let (fixture, bytes) = (Fixture::start(GatewayLimits::default()).await, b"repeated");
+    let (fixture, bytes) = (Fixture::start_with_catalog_logs().await, b"repeated");
     fixture.expect_receipt(fixture.build_upload("first", "", bytes), 201, bytes).await;
     fixture.network.set_behavior(0..OPERATOR_COUNT, Behavior::Frozen);
     // A single call to a frozen node takes 8 s.
@@ -379,7 +394,7 @@ async fn repeat_upload_during_outage(fixture: &Fixture, bytes: &[u8]) -> String 
 
 #[tokio::test]
 async fn finished_name_keeps_its_receipt_during_a_repeated_upload() {
-    let (fixture, bytes) = (Fixture::start(GatewayLimits::default()).await, b"repeated");
+    let (fixture, bytes) = (Fixture::start_with_catalog_logs().await, b"repeated");
     let suffix = format!("/receipt?name_id={}", repeat_upload_during_outage(&fixture, bytes).await);
     fixture.expect_receipt(fixture.build_read(bytes, &suffix), 200, bytes).await;
     fixture.expect_receipt(fixture.build_read(bytes, &suffix).bearer_auth("first"), 200, bytes).await;
@@ -392,13 +407,16 @@ async fn finished_name_keeps_its_receipt_during_a_repeated_upload() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a saved file is pending again")]
+
 async fn request_without_name_id_keeps_its_receipt_during_a_repeated_upload() {
-    let (fixture, bytes) = (Fixture::start(GatewayLimits::default()).await, b"repeated");
+    let (fixture, bytes) = (Fixture::start_with_catalog_logs().await, b"repeated");
     repeat_upload_during_outage(&fixture, bytes).await;
-    let status = fixture.build_read(bytes, "/receipt").send().await.unwrap().status();
-    assert_ne!(status, 202, "known issue: a saved file is pending again");
-    assert_eq!(status, 200);
+    fixture.expect_receipt(fixture.build_read(bytes, "/receipt"), 200, bytes).await;
+
+    // The copies may be lost, so the sender of a repeated upload must not get the earlier receipt.
+    let response = expect_status(fixture.build_upload("first", "?wait=false", bytes), 202).await;
+    expect_status(fixture.build_request(Method::GET, response.headers()["location"].to_str().unwrap()), 202).await;
+    expect_status(fixture.build_read(bytes, "/receipt").bearer_auth("first"), 202).await;
 }
 
 #[tokio::test]
@@ -416,7 +434,7 @@ async fn body_above_max_spool_bytes_gets_a_permanent_error() {
 #[tokio::test]
 #[should_panic(expected = "known issue: an unpaid name waits for a deposit")]
 async fn accepted_upload_with_an_unpaid_name_ends_without_its_name_id() {
-    let (fixture, bytes) = (Fixture::start(GatewayLimits::default()).await, b"unpaid name");
+    let (fixture, bytes) = (Fixture::start_with_catalog_logs().await, b"unpaid name");
     fixture.expect_receipt(fixture.build_upload("first", "?name=deed", bytes), 201, bytes).await;
     fixture.network.set_behavior(0..OPERATOR_COUNT, Behavior::RefusesUploads);
     expect_status(fixture.build_upload("first", "?name=copy&wait=false", bytes), 202).await;

@@ -19,8 +19,6 @@ pub const STANDALONE_ENTRY_SEQUENCE: u32 = u32::MAX;
 pub const ATTACHED_ENTRY_SEQUENCE: u32 = u32::MAX - 1;
 /// The largest catalog entry.
 pub const MAX_ENTRY_BYTES: u64 = 32 << 10;
-/// The ledger records no further entry of an account with this many saved and unsaved locations.
-pub const MAX_LOG_LOCATIONS: usize = 512;
 /// A standalone entry pays this fraction of the price per file, for its signature and the padding of its last chunk.
 const STANDALONE_PRICE_DIVISOR: u64 = 8;
 
@@ -139,7 +137,10 @@ impl CatalogLog {
         };
         ensure!((1..=MAX_ENTRY_BYTES).contains(&size), DealError::InvalidCatalogEntry);
         let account_id = deal.account_id;
-        ensure!(self.count_locations() < MAX_LOG_LOCATIONS, DealError::CatalogLogFull { account_id });
+        ensure!(
+            self.count_locations() < parameters.rules().max_log_locations,
+            DealError::CatalogLogFull { account_id }
+        );
         Ok(())
     }
 }

@@ -2,7 +2,7 @@
 
 use zinvault_seal::{ChunkProofError, Hash};
 
-use crate::catalog_log::{LogPosition, MAX_ENTRY_BYTES, MAX_LOG_LOCATIONS};
+use crate::catalog_log::{LogPosition, MAX_ENTRY_BYTES};
 use crate::crypto::PublicKey;
 use crate::ids::{AccountId, Credits, FileId, Height, OperatorId, Tick, VolumeId};
 use crate::obligation::ObligationId;
@@ -83,7 +83,7 @@ pub enum DealError {
         "a catalog entry needs protocol version 3, a size from 1 to {MAX_ENTRY_BYTES} and a deal with no other entry"
     )]
     InvalidCatalogEntry,
-    #[error("the catalog log of account {account_id} has {MAX_LOG_LOCATIONS} locations, and waits for a commit")]
+    #[error("the catalog log of account {account_id} is full, and waits for a commit")]
     CatalogLogFull { account_id: AccountId },
     #[error(transparent)]
     ArchiveFull(#[from] crate::state::ArchiveFull),

@@ -96,6 +96,9 @@ define_rules! {
     pub(crate) has_balance_totals: bool = false => true;
     /// Whether deals may carry catalog entries, and accounts have a [`crate::catalog_log::CatalogLog`].
     pub(crate) has_catalog_log: bool = false => true;
+    /// The ledger records no further entry of an account with this many saved and unsaved locations. A migration adds
+    /// about 100 a second, and needs room for those of two checkpoints.
+    pub max_log_locations: usize = 512, version5 = 4096;
     /// Whether a commit can depend on the end of the log. See [`crate::records::AccountAction::CommitWholeLog`].
     pub(crate) has_exclusive_commits: bool = false => false => true;
 

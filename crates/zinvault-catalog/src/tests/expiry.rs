@@ -39,10 +39,13 @@ async fn cached_expired_name_does_not_fail_a_guard() {
         fixture.advance_days(20);
         let (gateway, mut spooled_writes) = (fixture.open_catalog(), Vec::new());
         for _ in 0..2 {
-            let (entry, guard) = gateway.fetch_view().await.unwrap().find_guarded_entry(b"a").await;
+            let view = gateway.fetch_view().await.unwrap();
+            let (entry, guard) = (view.find_entry(b"a").await, view.get_guard());
             assert_eq!(entry, None);
-            spooled_writes.push(gateway.begin_write(Write { guard: Some(guard), ..build_write("a") }).to_resumable());
-            // The first write keeps a time before the state that the second has read, and must still fail its guard.
+            spooled_writes.push(
+                gateway.get_first_attempt(&gateway.begin_write(Write { guard: Some(guard), ..build_write("a") })).await,
+            );
+
             fixture.advance_days(1);
             write_file(&gateway, "c", 3).await;
         }
@@ -66,7 +69,7 @@ async fn merge_keeps_the_hidden_name_that_replaced_a_live_version() {
         add_file(&catalog, &format!("scans/{number}"), &build_new_deal(number)).await;
     }
     add_file(&catalog, "order", &build_new_deal(2)).await;
-    catalog.publish_changes().await.unwrap();
+    catalog.commit_changes().await;
     catalog.apply_write(&catalog.begin_write(build_write("order")), Some(first_deal)).await.unwrap();
     fixture.advance_days(80);
     for number in 3..30 {
@@ -78,12 +81,12 @@ async fn merge_keeps_the_hidden_name_that_replaced_a_live_version() {
 }
 
 #[tokio::test]
-async fn confirmation_does_not_hide_the_expiry_of_the_catalog() {
+async fn unchanged_put_does_not_hide_the_expiry_of_the_catalog() {
     let fixture = Fixture::new();
     let is_expired = async || fixture.open_catalog().fetch_view().await.unwrap().check_unexpired().await.is_err();
     for day_count in [0, 30] {
         fixture.advance_days(day_count);
-        fixture.put_files("a", &["a"]).await;
+        fixture.put_files(&["a"]).await;
     }
     assert!(!is_expired().await);
     fixture.advance_days(80);
@@ -146,7 +149,7 @@ async fn version_of_an_expired_commit_stays_listed() {
 
 #[tokio::test]
 async fn key_rotation_does_not_hide_the_expiry_of_the_catalog() {
-    // The rotation precedes or follows the expiry on day 100, and absorbs a confirmation.
+    // The rotation precedes or follows the expiry on day 100, and absorbs an entry that only keeps a path.
     for rotation_day in [50, 110] {
         let (fixture, new_keyring) = (Fixture::new(), Keyring::from_seed(&[2; 32]));
         fixture.advance_days(0);
@@ -154,9 +157,9 @@ async fn key_rotation_does_not_hide_the_expiry_of_the_catalog() {
         fixture.advance_days(rotation_day);
         let catalog = fixture.open_catalog();
         catalog.fetch_view().await.unwrap();
-        let mut paths = PutPaths::new(&catalog);
-        paths.add_file(b"d/a", make_deal(1).file_id, &Change::default());
-        catalog.confirm_paths(&paths, &["d/".into()]).await.unwrap();
+        let mut change = Change::default();
+        change.keep_path(b"d/a");
+        catalog.queue_change(change);
         catalog.rotate_key(&new_keyring).await.unwrap();
         let fixture = Fixture { account: AccountKey::new(new_keyring, Some(fixture.account.id)), ..fixture };
         let is_expired = async || fixture.open_catalog().fetch_view().await.unwrap().check_unexpired().await.is_err();

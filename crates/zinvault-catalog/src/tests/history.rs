@@ -9,12 +9,13 @@ async fn rewound_view_has_the_version_of_each_time() {
     fixture.store.0.lock().deals.extend([1, 2, 4].map(make_deal));
     for (path, number, time_ms) in [("a", 1, 10), ("a", 2, 20), ("a", 1, 40), ("a", 3, 50), ("a", 4, 60), ("ab", 5, 1)]
     {
-        change.set_entry(&Entry::new(path.into(), &make_deal(number), Attributes::default(), time_ms));
+        change.repeat_entry(&Entry::new(path.into(), &make_deal(number), Attributes::default(), time_ms));
     }
-    [30, 70].into_iter().for_each(|time_ms| change.remove_entry(b"a", time_ms));
+    [30, 70].into_iter().for_each(|time_ms| change.add_deletion(b"a", time_ms));
     change.add_record(b"Nversion2".into(), 80, 0, &None::<()>);
     let catalog = fixture.open_catalog();
-    catalog.apply_change(change).await.unwrap();
+    catalog.queue_change(change);
+    catalog.commit_changes().await;
     let view = catalog.fetch_view().await.unwrap();
     assert_eq!(Vec::from_iter(view.list_deletions().await.iter().map(|it| it.modified_at_ms)), [30, 70, 80]);
     let sizes = [None, Some(1), Some(2), None, Some(1), None, Some(4), None];
@@ -54,29 +55,10 @@ async fn expired_catalog_differs_from_an_unused_account() {
     fixture.publish_file("a", &make_deal(1)).await;
     assert!(!is_expired().await);
     fixture.store.0.lock().files.clear();
+    fixture.store.0.lock().entries[0].leaves.entry.expires_at_ms = 0;
     assert!(is_expired().await);
     fixture.publish_file("b", &make_deal(2)).await;
     assert!(!is_expired().await);
-}
-
-#[tokio::test]
-async fn content_that_returns_to_its_path_before_version_3_keeps_its_first_time() {
-    let fixture = Fixture::with_log(false);
-    fixture.store.0.lock().deals.extend([1, 2, 3].map(make_deal));
-    let (catalog, versions) = (fixture.open_catalog(), [(1, 10), (2, 20), (3, 30), (2, 40)]);
-    for (number, time_ms) in versions {
-        super::log::add_timed_file(&catalog, "deed", number, time_ms).await;
-        catalog.publish_changes().await.unwrap();
-    }
-    fixture.store.0.lock().lacks_log = false;
-    let view = fixture.open_catalog().fetch_view().await.unwrap();
-    for (number, time_ms) in versions {
-        assert_eq!(
-            list_sizes(&view.rewind_tree(&catalog, b"", time_ms + 5).await.unwrap(), "").await,
-            [("deed".into(), number)]
-        );
-    }
-    assert_eq!(view.find_file(&make_deal(2).file_id).await.unwrap().history.len(), 2);
 }
 
 #[tokio::test]
@@ -86,34 +68,7 @@ async fn head_that_is_not_found_early_in_its_term_makes_the_view_incomplete() {
     let head_id = fixture.publish_file("a", &make_deal(1)).await;
     super::log::write_file(&fixture.open_catalog(), "b", 2).await;
     fixture.store.0.lock().files.remove(&head_id);
-    assert_eq!(fixture.describe_catalog().await, "b=2!");
-}
-
-#[tokio::test]
-async fn overwritten_deletion_of_version_2_is_found_in_earlier_heads_or_reported() {
-    let fixture = Fixture::with_log(false);
-    fixture.store.0.lock().deals.extend([1, 2].map(make_deal));
-    let (catalog, mut deletion) = (fixture.open_catalog(), Change::default());
-    super::log::add_timed_file(&catalog, "deed", 1, 10).await;
-    catalog.publish_changes().await.unwrap();
-    deletion.add_record(b"Ndeed".into(), 20, 0, &None::<()>);
-    catalog.apply_change(deletion).await.unwrap();
-    catalog.publish_changes().await.unwrap();
-    let deleting_head_id = catalog.get_local_view().revision_id().unwrap();
-    super::log::add_timed_file(&catalog, "deed", 2, 30).await;
-    catalog.publish_changes().await.unwrap();
-    fixture.store.0.lock().lacks_log = false;
-    fixture.publish_file("map", &make_deal(3)).await;
-    let list_sizes_at = async |time_ms| {
-        let reader = fixture.open_catalog();
-        let view = reader.fetch_view().await.unwrap().rewind_tree(&reader, b"deed", time_ms).await.ok()?;
-        Some(Vec::from_iter(list_sizes(&view, "").await.into_iter().map(|(_, size)| size)))
-    };
-    for (time_ms, expected) in [(5, vec![]), (15, vec![1]), (25, vec![]), (35, vec![2])] {
-        assert_eq!(list_sizes_at(time_ms).await, Some(expected), "{time_ms}");
-    }
-    fixture.store.0.lock().files.remove(&deleting_head_id);
-    assert_eq!([list_sizes_at(25).await, list_sizes_at(35).await], [None, Some(vec![2])]);
+    assert_eq!(fixture.describe_catalog().await, "a=1 b=2!");
 }
 
 #[tokio::test]
@@ -126,8 +81,31 @@ async fn unnamed_put_gets_a_path_only_if_its_bytes_have_none() {
     for (number, has_path) in [(2, true), (1, false), (1, true)] {
         let change = catalog.fetch_view().await.unwrap().describe_upload(&make_deal(number), Naming::default()).await;
         assert_eq!(change.is_empty(), has_path, "file {number}");
-        catalog.apply_change(change).await.unwrap();
-        catalog.publish_changes().await.unwrap();
+        catalog.queue_change(change);
+        catalog.commit_changes().await;
     }
     assert_eq!(fixture.describe_catalog().await, format!("draft=2 {unnamed_path}=1"));
+}
+
+#[tokio::test]
+async fn revision_shows_the_state_after_its_write() {
+    let fixture = Fixture::new();
+    fixture.store.0.lock().deals.extend([1, 2].map(make_deal));
+    let catalog = fixture.open_catalog();
+    for number in [1, 2, 2] {
+        let naming = super::log::build_write("deeds/a").naming.unwrap();
+        let mut change = catalog.fetch_view().await.unwrap().describe_upload(&make_deal(number), naming).await;
+        change.add_revision();
+        catalog.queue_change(change);
+        catalog.commit_changes().await;
+    }
+    let revisions = catalog.list_revisions(&catalog.get_local_view()).await.unwrap();
+    assert_eq!(revisions.len(), 2);
+    for (revision, number) in revisions.into_iter().zip([2, 1]) {
+        assert_eq!((revision.root_names, revision.changed_path_count), (vec![b"deeds".into()], 1));
+        assert_eq!(
+            list_sizes(&catalog.fetch_revision_view(revision.file_id).await.unwrap(), "").await,
+            [("deeds/a".into(), number)]
+        );
+    }
 }

@@ -1,14 +1,12 @@
-//! Writes, in the log and on a network without one.
+//! The log: conditions, unreachable entries, checkpoints and their prices.
 
 use std::cell::Cell;
 
 use futures::future::join_all;
 
 use super::super::compaction::COMPACTION_THRESHOLD;
-use super::super::publish::Purpose;
-use super::*;
 
-pub(super) const HOUR_MS: u64 = 3_600_000;
+use super::*;
 
 pub(super) fn build_write(path: &str) -> Write {
     Naming { path: Some(path.into()), ..Naming::default() }.into()
@@ -19,32 +17,18 @@ pub(super) async fn write_file(catalog: &Catalog, path: &str, number: u64) {
 }
 
 async fn begin_guarded_write(catalog: &Catalog, path: &str) -> PendingWrite {
-    let (_, guard) = catalog.fetch_view().await.unwrap().find_guarded_entry(path.as_bytes()).await;
+    let guard = catalog.fetch_view().await.unwrap().get_guard();
     catalog.begin_write(Write { guard: Some(guard), ..build_write(path) })
 }
 
-/// Adds a change at `time_ms` to the next commit.
-pub(super) async fn add_timed_file(catalog: &Catalog, path: &str, number: u64, time_ms: u64) {
-    let mut change = Change::default();
-    change.set_entry(&Entry::new(path.into(), &make_deal(number), Attributes::default(), time_ms));
-    catalog.apply_change(change).await.unwrap();
-}
-
 impl Fixture {
-    pub(super) fn with_log(has_log: bool) -> Self {
-        let fixture = Self::new();
-        fixture.store.0.lock().lacks_log = !has_log;
-        fixture
-    }
-
     fn get_account(&self) -> zinvault_ledger::account::Account {
         self.store.0.lock().account.clone().unwrap()
     }
 
     pub(super) async fn compact_log(&self) {
-        let purpose = Purpose::Compaction(self.get_account().catalog_log.start_position);
-        self.open_catalog().publish_batch(purpose).await.unwrap();
-        assert_eq!(self.get_account().catalog_log.locations, []);
+        self.open_catalog().commit_changes().await;
+        assert!(self.get_account().catalog_log.locations.len() <= 1);
     }
 
     /// Checks the listing before and after a compaction.
@@ -56,91 +40,58 @@ impl Fixture {
 }
 
 #[tokio::test]
-async fn later_change_wins_whatever_the_clocks_say_also_across_the_upgrade() {
-    let fixture = Fixture::with_log(false);
-    let (catalog, now_ms) = (fixture.open_catalog(), compute_next_time(None));
-    for path in ["a", "b", "c", "d"] {
-        add_timed_file(&catalog, path, 1, now_ms + HOUR_MS).await;
+async fn later_change_wins_whatever_the_clocks_say() {
+    let fixture = Fixture::new();
+    for (number, hour_count) in [(1, 9), (2, 0), (3, 5)] {
+        crate::time::set_current_time_ms((1 << 41) + hour_count * 3_600_000);
+        write_file(&fixture.open_catalog(), "a", number).await;
+        fixture.assert_listing(&format!("a={number}")).await;
     }
-    // These commits move the time of the first one out of the head.
-    for number in 0..20 {
-        write_file(&catalog, "e", number).await;
-    }
-    write_file(&catalog, "a", 2).await;
-    add_timed_file(&catalog, "b", 3, now_ms - HOUR_MS).await;
-    catalog.publish_changes().await.unwrap();
-    assert!(catalog.get_local_view().snapshot.head.log_state.is_none(), "a client of version 2 cannot read the head");
-
-    fixture.store.0.lock().lacks_log = false;
-    write_file(&catalog, "c", 4).await;
-    add_timed_file(&catalog, "d", 5, now_ms - HOUR_MS).await;
-    add_timed_file(&catalog, "e", 6, now_ms + 9 * HOUR_MS).await;
-    catalog.publish_changes().await.unwrap();
-    write_file(&catalog, "e", 7).await;
-    fixture.assert_listing("a=2 b=3 c=4 d=5 e=7").await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn exactly_one_of_racing_guarded_writes_applies() {
-    for fixture in [true, false].map(Fixture::with_log) {
-        fixture.store.0.lock().write_delay = Duration::from_secs(1);
-        let catalogs = [(); 4].map(|()| fixture.open_catalog());
-        let writes = join_all(catalogs.iter().map(|catalog| begin_guarded_write(catalog, "lock"))).await;
-        let apply_write = |index: usize| catalogs[index].apply_write(&writes[index], Some(make_deal(index as u64)));
-        let results = join_all((0..4).map(apply_write)).await;
-        let winners = Vec::from_iter((0..4).filter(|&index| results[index].clone().unwrap()));
-        assert_eq!(winners.len(), 1, "{results:?}");
-        fixture.assert_listing(&format!("lock={}", winners[0])).await;
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn commit_that_succeeds_after_its_caller_has_left_takes_effect_once() {
-    let fixture = Fixture::with_log(false);
-    let catalog = fixture.open_catalog();
-    let losing_write = begin_guarded_write(&catalog, "a").await;
-    write_file(&fixture.open_catalog(), "a", 1).await;
-    add_file(&catalog, "b", &make_deal(2)).await;
+    let fixture = Fixture::new();
     fixture.store.0.lock().write_delay = Duration::from_secs(1);
-    let apply_write = || catalog.apply_write(&losing_write, Some(make_deal(3)));
-    tokio::time::timeout(Duration::from_millis(1500), apply_write()).await.unwrap_err();
-    assert_eq!(fixture.describe_catalog().await, "a=1 b=2");
-    write_file(&fixture.open_catalog(), "b", 4).await;
-    assert!(!apply_write().await.unwrap());
-    fixture.assert_listing("a=1 b=4").await;
+    let catalogs = [(); 4].map(|()| fixture.open_catalog());
+    let writes = join_all(catalogs.iter().map(|catalog| begin_guarded_write(catalog, "lock"))).await;
+    let apply_write = |index: usize| catalogs[index].apply_write(&writes[index], Some(make_deal(index as u64)));
+    let results = join_all((0..4).map(apply_write)).await;
+    let winners = Vec::from_iter((0..4).filter(|&index| results[index].clone().unwrap()));
+    assert_eq!(winners.len(), 1, "{results:?}");
+    fixture.assert_listing(&format!("lock={}", winners[0])).await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn commit_follows_the_entries_that_it_did_not_absorb() {
+async fn checkpoint_changes_no_result() {
     let fixture = Fixture::new();
     let (committer, writer) = (fixture.open_catalog(), fixture.open_catalog());
     let (early_write, late_write) = (begin_guarded_write(&writer, "a").await, begin_guarded_write(&writer, "b").await);
-    add_file(&committer, "a", &make_deal(1)).await;
-    add_file(&committer, "b", &make_deal(2)).await;
+    write_file(&committer, "b", 2).await;
     fixture.store.0.lock().write_delay = Duration::from_secs(1);
-    let write_during_commit = async {
+    let write_during_checkpoint = async {
         tokio::time::sleep(Duration::from_millis(500)).await;
         fixture.store.0.lock().write_delay = Duration::ZERO;
         assert!(writer.apply_write(&early_write, Some(make_deal(3))).await.unwrap());
         write_file(&writer, "c", 4).await;
     };
-    tokio::join!(committer.publish_changes(), write_during_commit).0.unwrap();
-    assert_eq!(fixture.get_account().catalog_log.locations.len(), 2);
+    tokio::join!(committer.absorb_location(0), write_during_checkpoint).0.unwrap();
+    fixture.assert_listing("a=3 b=2 c=4").await;
     assert!(!writer.apply_write(&late_write, Some(make_deal(5))).await.unwrap());
-    assert!(fixture.open_catalog().read_outcome(&early_write).await.unwrap(), "the commit has changed an outcome");
-    fixture.assert_listing("a=1 b=2 c=4").await;
+    fixture.assert_listing("a=3 b=2 c=4").await;
 }
 
 #[tokio::test]
 async fn repeated_or_superseded_entry_changes_no_name() {
-    for (has_log, is_compacted) in [(true, false), (true, true), (false, false)] {
-        let fixture = Fixture::with_log(has_log);
+    for is_compacted in [false, true] {
+        let fixture = Fixture::new();
         let (crashed, restarted) = (fixture.open_catalog(), fixture.open_catalog());
         let [repeated, late, spooled] = ["a", "b", "c"].map(|path| crashed.begin_write(build_write(path)));
         crashed.apply_write(&repeated, Some(make_deal(1))).await.unwrap();
         write_file(&fixture.open_catalog(), "a", 4).await;
         write_file(&crashed, "b", 5).await;
-        let resumed = [repeated, late, spooled].map(|write| restarted.resume_write(write.as_stamped().clone()));
+        let attempts = join_all([&repeated, &late, &spooled].map(|write| crashed.get_first_attempt(write))).await;
+        let resumed = Vec::from_iter(attempts.into_iter().map(|attempt| restarted.resume_write(attempt)));
         write_file(&restarted, "c", 6).await;
         if is_compacted {
             fixture.compact_log().await;
@@ -155,37 +106,37 @@ async fn repeated_or_superseded_entry_changes_no_name() {
 }
 
 #[tokio::test]
-async fn changes_of_a_killed_command_replace_nothing_newer() {
-    for (has_log, is_frozen) in [(true, false), (true, true), (false, false), (false, true)] {
-        let (fixture, directory) = (Fixture::with_log(has_log), tempfile::tempdir().unwrap());
-        let killed = fixture.open_catalog_in(&directory);
-        for path in ["a", "b"] {
-            add_timed_file(&killed, path, 1, compute_next_time(None) - HOUR_MS).await;
-        }
-        if is_frozen {
-            killed.outbox.freeze_batch().await;
-        }
-        drop(killed);
-        write_file(&fixture.open_catalog(), "a", 2).await;
-        fixture.open_catalog_in(&directory).publish_changes().await.unwrap();
-        fixture.assert_listing("a=2 b=1").await;
-    }
-}
-
-#[tokio::test]
 async fn withheld_entry_is_reported_and_no_commit_drops_it() {
     let fixture = Fixture::new();
     fixture.publish_file("a", &make_deal(1)).await;
     for (path, number) in [("a", 2), ("b", 3), ("c", 4)] {
         write_file(&fixture.open_catalog(), path, number).await;
     }
-    let withheld_id = fixture.store.0.lock().entries[1].leaves.entry.file_id;
+    let withheld_id = fixture.store.0.lock().entries[2].leaves.entry.file_id;
     fixture.store.0.lock().unavailable_ids.insert(withheld_id);
-    assert!(fixture.open_catalog().publish_batch(Purpose::Compaction(0)).await.is_err());
+    assert!(fixture.open_catalog().absorb_location(1).await.is_err());
     fixture.publish_file("c", &make_deal(5)).await;
     assert_eq!(fixture.describe_catalog().await, "a=2 c=5!");
     fixture.store.0.lock().unavailable_ids.clear();
     fixture.assert_listing("a=2 b=3 c=5").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn unreachable_entry_never_fills_the_log() {
+    let fixture = Fixture::new();
+    write_file(&fixture.open_catalog(), "first", 1).await;
+    let (catalog, entry_id) = (fixture.open_catalog(), fixture.store.0.lock().entries[0].leaves.entry.file_id);
+    fixture.store.0.lock().unavailable_ids.insert(entry_id);
+    for number in 0..600 {
+        write_file(&catalog, "second", number).await;
+        if number % 100 == 0 {
+            catalog.fetch_view().await.unwrap();
+            catalog.absorb_listings().await.unwrap();
+        }
+    }
+    assert_eq!((fixture.describe_catalog().await, fixture.store.0.lock().refusal_count), ("second=599!".into(), 0));
+    fixture.store.0.lock().unavailable_ids.clear();
+    fixture.assert_listing("first=1 second=599").await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -228,7 +179,7 @@ async fn new_key_reads_an_entry_that_is_saved_after_the_rotation() {
 async fn history_has_every_write_and_deletion_in_order() {
     let (fixture, mut deletion) = (Fixture::new(), Change::default());
     let catalog = fixture.open_catalog();
-    deletion.remove_entry(b"a", compute_next_time(None));
+    deletion.remove_entry(b"a");
     write_file(&catalog, "a", 1).await;
     catalog.apply_write(&catalog.begin_write(deletion.into()), None).await.unwrap();
     fixture.publish_file("a", &make_deal(1)).await;
@@ -271,7 +222,7 @@ async fn names_add_under_3_percent_to_documents_that_are_filed_one_at_a_time() {
     let (catalog, mut attached_price) = (fixture.open_catalog(), 0);
     for number in 0..DOCUMENT_COUNT {
         let path = format!("filings/2027/case-{number:06}.pdf");
-        attached_price += catalog.measure_entry(build_write(&path)).unwrap();
+        attached_price += catalog.quote_write(&build_write(&path), true).unwrap();
         write_file(&catalog, &path, number).await;
         catalog.compact_if_due().await.unwrap();
     }
@@ -294,29 +245,34 @@ async fn charges_of_racing_writers_add_up_to_what_the_account_paid() {
     for number in 0..60 {
         write_file(&catalogs[0], &number.to_string(), number).await;
     }
-    // Both store the same run of the log's records, and the loser commits again.
-    add_file(&catalogs[0], "first", &make_deal(0)).await;
-    add_file(&catalogs[1], "second", &make_deal(0)).await;
-    let publish_later = async {
+    // The second checkpoint has one more entry, and loses.
+    let compact_later = async {
         tokio::time::sleep(Duration::from_millis(100)).await;
-        catalogs[1].publish_changes().await
+        fixture.store.0.lock().write_delay = Duration::ZERO;
+        write_file(&catalogs[1], "last", 0).await;
+        fixture.store.0.lock().write_delay = Duration::from_secs(1);
+        catalogs[1].commit_changes().await;
     };
-    tokio::try_join!(catalogs[0].publish_changes(), publish_later).unwrap();
+    tokio::join!(catalogs[0].absorb_location(0), compact_later).0.unwrap();
+    assert!(fixture.store.0.lock().entries.len() > 61, "no writer lost a race");
     let charges = fixture.open_catalog().fetch_view().await.unwrap().list_charges().await;
     assert_eq!(charges.iter().map(|(_, price)| price).sum::<u64>(), fixture.store.0.lock().paid_credits);
 }
 
-/// The next entry format relies on this, so that no program skips its entries. See journal/catalog-as-log-replay.md.
 #[tokio::test]
 async fn entry_of_a_later_format_is_an_error_and_is_never_absorbed() {
     let fixture = Fixture::new();
     fixture.publish_file("a", &make_deal(1)).await;
-    let plaintext = [&[7; 20][..], &u32::MAX.to_le_bytes(), &[0; 200]].concat();
+    let (entry, secret) = (fixture.store.0.lock().entries[0].bytes.clone(), fixture.open_catalog().secret);
+    let as_earlier_release =
+        zinvault_ledger::codec::decode::<crate::legacy::LogEntry>(&secret.decrypt_entry(&entry).unwrap(), usize::MAX);
+    assert!(as_earlier_release.is_err() && fixture.get_account().catalog_log.locations.len() == 1);
+    let plaintext = [&[1; 21][..], &u32::MAX.to_le_bytes(), &[2], &[0; 200]].concat();
     let entry = fixture.open_catalog().secret.encrypt_entry(plaintext);
-    fixture.store.write_entry(&fixture.account, entry.into()).await.unwrap();
+    fixture.store.write_entry(&fixture.account, entry.into(), None).await.unwrap();
     assert_eq!(fixture.describe_catalog().await, "a=1!");
 
     fixture.publish_file("b", &make_deal(2)).await;
-    assert_eq!(fixture.store.0.lock().account.as_ref().unwrap().catalog_log.locations.len(), 1);
+    assert!(fixture.open_catalog().absorb_location(1).await.is_err());
     assert_eq!(fixture.describe_catalog().await, "a=1 b=2!");
 }

@@ -6,7 +6,6 @@ use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 use zinvault_client::term::{can_extend_term, compute_renewal_window_ms, has_most_of_term_left};
 
-use super::adoption::copy_outbox;
 use super::*;
 use crate::time::{get_current_time_ms, set_current_time_ms};
 
@@ -64,9 +63,8 @@ struct Scenario {
     term_ms: u64,
     /// The `data_dir` of the commands.
     directory: TempDir,
-    backups: Vec<TempDir>,
     /// The writes that a gateway has spooled, with the sizes of their files.
-    spool_backups: Vec<(StampedWrite, u64)>,
+    spool_backups: Vec<(LogEntry, u64)>,
 }
 
 impl Scenario {
@@ -106,7 +104,10 @@ impl Scenario {
     async fn put_file(&mut self, path: &str) {
         let (catalog, deal) = (self.open_command_catalog(), self.store_content());
         add_file(&catalog, path, &deal).await;
-        catalog.publish_changes().await.unwrap();
+        match self.random.random_ratio(1, 3) {
+            true => catalog.commit_changes().await,
+            false => catalog.publish_changes().await.unwrap(),
+        }
         self.model.set_path(path, deal.size);
     }
 
@@ -114,7 +115,7 @@ impl Scenario {
     async fn write_entry(&mut self, path: &str) {
         let (catalog, mut change) = (self.fixture.open_catalog(), Change::default());
         if self.random.random_ratio(1, 4) {
-            change.remove_entry(path.as_bytes(), compute_next_time(None));
+            change.remove_entry(path.as_bytes());
             catalog.apply_write(&catalog.begin_write(change.into()), None).await.unwrap();
             self.model.paths.insert(path.into(), None);
         } else {
@@ -124,55 +125,35 @@ impl Scenario {
         }
     }
 
-    /// Kills a `put` with a skewed clock at a random step. Another writer may change `path` before the next commit.
-    async fn kill_and_resume_put(&mut self, path: &str) {
+    /// Saves the entry of a killed `put` with a skewed clock. Another writer may change `path` or keep it first.
+    async fn save_killed_put(&mut self, path: &str) {
         let (catalog, deal) = (self.open_command_catalog(), self.record_deal(self.model.deals.len() as u64 + 1));
         let old_size = self.model.paths.get(path).copied().flatten().filter(|&size| self.model.is_stored(size));
         let skew_ms = self.random.random_range(0..2) * DAY_MS;
         set_current_time_ms(get_current_time_ms() + skew_ms);
-        add_file(&catalog, path, &deal).await;
+        let view = catalog.fetch_view().await.unwrap();
+        let change = view.describe_upload(&deal, super::log::build_write(path).naming.unwrap()).await;
+        let entry =
+            self.fixture.delay_entry(&catalog, Write { guard: Some(view.get_guard()), ..change.into() }, None).await;
         set_current_time_ms(get_current_time_ms() - skew_ms);
-        self.fixture.store.0.lock().write_delay = Duration::from_secs(2);
-        if let step_count @ 1.. = self.random.random_range(0..4) {
-            drop(tokio::time::timeout(Duration::from_secs(2 * step_count - 1), catalog.publish_changes()).await);
-        }
-        self.fixture.store.0.lock().write_delay = Duration::ZERO;
-        drop(catalog);
-        self.backups.push(tempfile::tempdir().unwrap());
-        copy_outbox(&self.directory, self.backups.last().unwrap());
         self.model.set_path(path, deal.size);
         self.advance_clock(1000);
-        match (self.random.random_range(0..4), old_size) {
+        match (self.random.random_range(0..3), old_size) {
             (0, _) => self.write_entry(path).await,
-            (1, _) => self.write_entry_during_killed_commit(path).await,
-            (2, Some(size)) if self.model.is_stored(size) => {
+            (1, Some(size)) if self.model.is_stored(size) => {
                 self.fixture.publish_file(path, &self.model.get_last_deal(size)).await;
                 self.model.set_path(path, size);
             }
             _ => {}
         }
-        self.advance_clock(1000);
-        self.open_command_catalog().publish_changes().await.unwrap();
-    }
-
-    /// Saves an entry while a resumed commit is on its way to the ledger, and kills that process after its block.
-    async fn write_entry_during_killed_commit(&mut self, path: &str) {
-        let (catalog, store) = (self.open_command_catalog(), self.fixture.store.clone());
-        store.0.lock().submission_delay = Duration::from_secs(2);
-        let write_entry = async {
-            tokio::time::sleep(Duration::from_secs(1)).await;
-            self.write_entry(path).await;
-            store.0.lock().write_delay = Duration::from_secs(10);
-        };
-        drop(tokio::join!(tokio::time::timeout(Duration::from_secs(3), catalog.publish_changes()), write_entry));
-        let state = &mut *store.0.lock();
-        (state.submission_delay, state.write_delay) = Default::default();
+        self.fixture.save_entry(entry).await;
     }
 
     /// Kills a gateway before or after its entry is saved. Another writer may change `path` before the restart.
     async fn kill_and_resume_upload(&mut self, path: &str) {
         let (catalog, deal) = (self.fixture.open_catalog(), self.store_content());
         let write = catalog.begin_write(super::log::build_write(path));
+        let spooled = catalog.get_first_attempt(&write).await;
         if self.random.random() {
             catalog.apply_write(&write, Some(deal)).await.unwrap();
         }
@@ -181,19 +162,20 @@ impl Scenario {
         if self.random.random() {
             self.write_entry(path).await;
         }
-        self.spool_backups.push((write.to_resumable(), deal.size));
-        self.resume_upload(write.to_resumable(), deal.size).await;
+        self.spool_backups.push((spooled.clone(), deal.size));
+        self.resume_upload(spooled, deal.size).await;
     }
 
-    async fn resume_upload(&self, stamped: StampedWrite, size: u64) {
+    async fn resume_upload(&self, stamped: LogEntry, size: u64) {
         let catalog = self.fixture.open_catalog();
         catalog.apply_write(&catalog.resume_write(stamped), Some(self.model.get_last_deal(size))).await.unwrap();
     }
 
     /// Saves the guarded entry of a killed `put` after a later write.
     async fn save_late_entry(&mut self, path: &str) {
-        let (catalog, deal) = (self.fixture.open_catalog(), self.model.get_last_deal(1));
-        let (_, guard) = catalog.fetch_view().await.unwrap().find_entry_with_state_guard(path.as_bytes()).await;
+        let (catalog, deal) = (self.fixture.open_catalog(), self.store_content());
+        let guard = Some(catalog.fetch_view().await.unwrap().get_guard());
+        self.model.versions.insert((deal.size, path.into()));
         let write = Write { guard, ..Naming { path: Some(path.into()), ..Naming::default() }.into() };
         self.write_entry(path).await;
         assert!(!catalog.apply_write(&catalog.begin_write(write), Some(deal)).await.unwrap());
@@ -213,8 +195,8 @@ impl Scenario {
         let is_renewed = self.model.stopped_directories.remove(name);
         self.model.stopped_directories.extend((!is_renewed).then_some(name));
         let mut change = catalog.fetch_view().await.unwrap().copy_versions(name.as_bytes()).await;
-        change.set_renewal(name.as_bytes(), is_renewed, compute_next_time(None));
-        catalog.apply_change(change).await.unwrap();
+        change.set_renewal(name.as_bytes(), is_renewed);
+        catalog.queue_change(change);
         catalog.publish_changes().await.unwrap();
     }
 
@@ -226,25 +208,20 @@ impl Scenario {
 
     async fn run_operation(&mut self) {
         let path = &self.choose_path();
-        match self.random.random_range(0..19) {
+        match self.random.random_range(0..18) {
             0..3 => self.put_file(path).await,
             3..8 => self.write_entry(path).await,
-            8..10 => self.kill_and_resume_put(path).await,
+            8..10 => self.save_killed_put(path).await,
             10 => self.save_late_entry(path).await,
             11 => self.put_file_while_entry_is_unreachable(path).await,
             12 => self.toggle_renewal_rule().await,
             13 => self.rotate_key().await,
             14 => self.term_ms = TERM_DAY_COUNTS[self.random.random_range(0..3)] * DAY_MS,
             15..17 => self.kill_and_resume_upload(path).await,
-            17 => {
+            _ => {
                 let backups = self.spool_backups.iter().filter(|(_, size)| self.model.is_stored(*size));
                 let Some((stamped, size)) = backups.choose(&mut self.random).cloned() else { return };
                 self.resume_upload(stamped, size).await;
-            }
-            _ => {
-                let Some(backup) = self.backups.iter().choose(&mut self.random) else { return };
-                copy_outbox(backup, &self.directory);
-                self.open_command_catalog().publish_changes().await.unwrap();
             }
         }
     }
@@ -270,9 +247,8 @@ impl Scenario {
             return;
         }
         catalog.renew_own_files(&mut terms, has_new_deals).await.unwrap();
-        catalog.apply_change(change).await.unwrap();
+        catalog.queue_change(change);
         catalog.publish_changes().await.unwrap();
-        catalog.absorb_due_entries(&terms).await.unwrap();
     }
 
     async fn check_reader(&self, context: &str) {
@@ -307,10 +283,9 @@ async fn run_scenario(seed: u64) {
         random: StdRng::seed_from_u64(seed),
         term_ms: TERM_DAY_COUNTS[1] * DAY_MS,
         directory: tempfile::tempdir().unwrap(),
-        backups: Vec::new(),
         spool_backups: Vec::new(),
     };
-    scenario.fixture.store.0.lock().lacks_exclusive_commits = seed % 4 >= 2;
+
     scenario.advance_clock(0);
     scenario.put_file("land/first").await;
     for step_index in 0..STEP_COUNT {

@@ -6,10 +6,10 @@ use super::*;
 /// Publishes a rule for `path`, and creates the bucket `drafts` or deletes it.
 async fn publish_settings(catalog: &Catalog, path: &str, is_renewed: bool, has_bucket: bool) {
     let mut change = Change::default();
-    change.set_renewal(path.as_bytes(), is_renewed, compute_next_time(None));
-    change.set_bucket("drafts", has_bucket, compute_next_time(None));
-    catalog.apply_change(change).await.unwrap();
-    catalog.publish_changes().await.unwrap();
+    change.set_renewal(path.as_bytes(), is_renewed);
+    change.set_bucket("drafts", has_bucket);
+    catalog.queue_change(change);
+    catalog.commit_changes().await;
 }
 
 async fn assert_overrides_hold(fixture: &Fixture) {
@@ -48,29 +48,11 @@ async fn merge_revives_no_stop_rule_or_bucket() {
     for offset_ms in (0..8).rev() {
         add_many_files(&catalog, expires_at_ms - offset_ms).await;
         add_file(&catalog, "cases/17/deed", &make_deal(1)).await;
-        catalog.publish_changes().await.unwrap();
+        catalog.commit_changes().await;
     }
     let large_run_count = catalog.get_local_view().sources.runs.iter().filter(|run| run.byte_count > 8192).count();
     assert_eq!(large_run_count, 2, "the first eight large runs must be merged");
 
-    fixture.drop_expired_files(override_expiry_ms);
-    assert_overrides_hold(&fixture).await;
-}
-
-#[tokio::test]
-async fn late_commit_of_a_killed_renewal_revives_no_stop_rule_or_bucket() {
-    let (fixture, directory) = (Fixture::new(), tempfile::tempdir().unwrap());
-    let (catalog, override_expiry_ms) = (fixture.open_catalog_in(&directory), fixture.set_remaining_days(10));
-    publish_settings(&catalog, "cases/17", false, true).await;
-    catalog.renew_own_files(&mut CatalogTerms::default(), true).await.unwrap();
-    drop(catalog);
-    publish_settings(&fixture.open_catalog(), "cases", true, false).await;
-
-    fixture.set_remaining_days(100);
-    let catalog = fixture.open_catalog_in(&directory);
-    assert_eq!(catalog.count_unpublished_records(), 2);
-    add_file(&catalog, "cases/17/deed", &make_deal(1)).await;
-    catalog.publish_changes().await.unwrap();
     fixture.drop_expired_files(override_expiry_ms);
     assert_overrides_hold(&fixture).await;
 }

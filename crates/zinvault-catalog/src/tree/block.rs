@@ -69,7 +69,7 @@ pub(super) fn decrypt_value<T: BorshDeserialize>(key: &Hash, bytes: Vec<u8>) -> 
 }
 
 /// Where a block is, and its key.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub struct BlockPointer {
     /// `None` in a stored pointer means the file that contains the pointer.
     pub file_id: Option<FileId>,

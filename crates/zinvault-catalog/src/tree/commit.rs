@@ -1,9 +1,9 @@
-//! Builds the files of one commit: a run of new records, some steps of merges, and the head.
+//! Builds the files of one checkpoint: a run of new records, some steps of merges, and the head.
 //!
 //! Runs of similar size are merged in groups. Each new byte allows merges to write [`MERGE_BYTES_PER_BYTE`] bytes, one
 //! part at a time, so no commit pays for a rewrite of the whole catalog.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -18,7 +18,7 @@ use super::{BlockReader, Charge, Cursor, Head, Record, Run, RunOrder, RunTime, S
 use crate::CatalogStore;
 use crate::records::{BUCKET_SECTION, RENEWAL_SECTION};
 
-const LEAF_LENGTH: u64 = 16 << 10;
+pub(super) const LEAF_LENGTH: u64 = 16 << 10;
 const PART_LENGTH: u64 = 2 << 20;
 /// This many runs of one tier are merged. Each tier's runs are this many times larger than those of the tier below.
 const MERGE_INPUT_COUNT: usize = 8;
@@ -43,7 +43,9 @@ pub struct Commit<'a> {
     secrets: [Secret; 2],
     store: &'a dyn CatalogStore,
     reader: &'a Arc<BlockReader>,
-    prices: HashMap<FileId, Credits>,
+    prices: BTreeMap<FileId, Credits>,
+    /// The length of the records in `new_runs`.
+    new_byte_count: u64,
     files: Sender<CommitFile>,
 }
 
@@ -56,11 +58,11 @@ struct RunWriter {
     order: RunOrder,
 }
 
-fn get_record_length((key, value): &Record) -> u64 {
+pub(super) fn get_record_length((key, value): &Record) -> u64 {
     (2 * size_of::<u32>() + key.len() + value.len()) as u64
 }
 
-fn append_block(file: &mut Vec<u8>, secret: &Secret, block: Block) -> Child {
+pub(super) fn append_block(file: &mut Vec<u8>, secret: &Secret, block: Block) -> Child {
     match block {
         Block::Branch(mut children) if children.len() == 1 => children.remove(0),
         _ => (block.get_last_key(), BlockPointer::append_value(file, secret, &block)),
@@ -69,15 +71,12 @@ fn append_block(file: &mut Vec<u8>, secret: &Secret, block: Block) -> Child {
 
 /// Reads the current buckets if `inputs` has any, and likewise the renewal rules.
 ///
-/// A merge or a renewal gives `inputs` a new term. A setting in them would otherwise outlive one in another run that overrides it.
-pub async fn read_overriding_settings(inputs: &Sources, all_runs: &Sources) -> Arc<Table> {
+/// A merge gives `inputs` a new term. A setting in them would otherwise outlive one in another run that overrides it.
+async fn read_overriding_settings(inputs: &Sources, all_runs: &Sources) -> Arc<Table> {
     let settings = Arc::<Table>::default();
     for section in [BUCKET_SECTION, RENEWAL_SECTION] {
         if inputs.open_cursor(vec![section]).peek_record().await.is_some() {
-            let mut cursor = all_runs.open_cursor(vec![section]);
-            while let Some(record) = cursor.read_record().await {
-                settings.insert_records([record]);
-            }
+            settings.insert_records(all_runs.read_records(vec![section]).await);
         }
     }
     settings
@@ -106,24 +105,30 @@ impl<'a> Commit<'a> {
         reader: &'a Arc<BlockReader>,
         files: Sender<CommitFile>,
     ) -> Self {
-        let (head_file, new_runs, prices) = (MAGIC.to_vec(), Vec::new(), HashMap::new());
-        Self { head, head_file, new_runs, secrets, store, reader, prices, files }
+        let (head_file, new_runs, prices) = (MAGIC.to_vec(), Vec::new(), BTreeMap::new());
+        Self { head, head_file, new_runs, secrets, store, reader, prices, new_byte_count: 0, files }
     }
 
     /// Adds the records of `tables` as one run.
-    pub async fn add_run(&mut self, tables: Vec<Arc<Table>>, max_expiry_ms: u64, order: RunOrder) {
+    pub async fn add_run(&mut self, tables: Vec<Arc<Table>>, max_expiry_ms: u64, end_position: u64) {
+        let order = RunOrder { time: RunTime::Stored, end_position };
         let input = Sources::new(self.reader, [], tables).open_cursor(Vec::new());
         let mut writer = RunWriter { input, parts: Vec::new(), run: None, max_expiry_ms, order };
         while let Some(leaves) = self.read_part(&mut writer).await {
-            self.head.merge_allowance += MERGE_BYTES_PER_BYTE * self.write_part(&mut writer, leaves).await;
+            self.new_byte_count += self.write_part(&mut writer, leaves).await;
         }
         self.new_runs.extend(writer.run);
     }
 
     /// Continues the merges, writes the head and returns its id and the price of all files.
     ///
-    /// That price includes `earlier_prices`, which attempts that lost against other writers have paid.
-    pub async fn finish(mut self, time_ms: u64, earlier_prices: HashMap<FileId, Credits>) -> (FileId, Credits) {
+    /// `listing_byte_count` is the length of the listings that the checkpoint adds to the head.
+    pub async fn finish(mut self, time_ms: u64, listing_byte_count: u64) -> (FileId, Credits) {
+        // What exceeds one part is spent only if this checkpoint has earned it.
+        let earned_allowance = MERGE_BYTES_PER_BYTE * (self.new_byte_count + listing_byte_count);
+        let total_allowance = self.head.merge_allowance + earned_allowance;
+        self.head.merge_allowance = total_allowance.min(earned_allowance.max(self.get_next_part_length() * 9 / 8));
+        let saved_allowance = total_allowance - self.head.merge_allowance;
         self.start_merges();
         let all_runs = Sources::new(self.reader, self.head.list_runs(), Vec::new());
         for mut merge in std::mem::take(&mut self.head.merges) {
@@ -133,14 +138,12 @@ impl<'a> Commit<'a> {
                 _ => self.head.merges.push(merge),
             }
         }
-        let part_count = self.head.merges.iter().filter_map(|merge| Some(merge.output?.part_count)).max();
-        self.head.merge_allowance = self.head.merge_allowance.min(self.get_part_length(part_count.unwrap_or(0)));
+        self.head.merge_allowance = self.get_next_part_length().min(self.head.merge_allowance + saved_allowance);
         self.head.idle_runs.append(&mut self.new_runs);
 
-        self.prices.extend(earlier_prices);
         let mut charge = Charge { time_ms, previous_id: self.head.previous_id, price: 0 };
-        let mut file_prices = BTreeMap::from_iter(std::mem::take(&mut self.prices));
-        file_prices.retain(|&file_id, _| Some(file_id) != charge.previous_id);
+        let file_prices = std::mem::take(&mut self.prices);
+
         self.head.charges.extend(file_prices.iter().map(|(&id, &price)| Charge {
             time_ms,
             previous_id: Some(id),
@@ -154,6 +157,12 @@ impl<'a> Commit<'a> {
         let file = encode_head(charge);
         let max_expiry_ms = self.head.list_runs().map(|run| run.max_expiry_ms).max().unwrap_or(0);
         (self.send_file(file, max_expiry_ms).await, charge.price + file_prices.values().sum::<u64>())
+    }
+
+    fn get_next_part_length(&self) -> u64 {
+        self.get_part_length(
+            self.head.merges.iter().filter_map(|merge| Some(merge.output?.part_count)).max().unwrap_or(0),
+        )
     }
 
     /// The smallest merge comes first, since it removes the most runs for its bytes.
@@ -181,8 +190,8 @@ impl<'a> Commit<'a> {
         let mut sources = Sources::new(self.reader, merge.inputs.clone(), Vec::new());
         sources.tables = vec![read_overriding_settings(&sources, all_runs).await];
         let max_expiry_ms = merge.inputs.iter().map(|run| run.max_expiry_ms).max().unwrap_or(0);
-        let max_height = merge.inputs.iter().map(|run| run.order.max_height).max().unwrap_or(0);
-        let order = RunOrder { time: RunTime::Stored, max_height };
+        let end_position = merge.inputs.iter().map(|run| run.order.end_position).max().unwrap_or(0);
+        let order = RunOrder { time: RunTime::Stored, end_position };
         let mut writer = RunWriter {
             input: sources.open_merge_cursor(),
             parts: Vec::new(),

@@ -57,6 +57,15 @@ impl Sources {
         Cursor { hides_names: false, ..self.open_cursor(Vec::new()) }
     }
 
+    /// Reads all records whose keys start with `prefix`.
+    pub async fn read_records(&self, prefix: Vec<u8>) -> Vec<Record> {
+        let (mut cursor, mut records) = (self.open_cursor(prefix), Vec::new());
+        while let Some(record) = cursor.read_record().await {
+            records.push(record);
+        }
+        records
+    }
+
     pub async fn get_value(&self, key: Vec<u8>) -> Option<Bytes> {
         self.search_key(key).await.0
     }

@@ -5,8 +5,8 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use zinvault_ledger::catalog_log::CommitMark;
-use zinvault_ledger::ids::{Credits, FileId, Height};
+use zinvault_ledger::catalog_log::{CommitMark, LogLocation, LogPosition};
+use zinvault_ledger::ids::{Credits, FileId};
 use zinvault_ledger::{Hash, codec};
 
 use super::RunTime;
@@ -19,7 +19,7 @@ const KEY_SLOT_LENGTH: usize = 1 + 32 + 16;
 const TRAILER_LENGTH: usize = 4 + 2 * KEY_SLOT_LENGTH;
 
 /// Sorted records in one or more files, its *parts*. Each part ends with a root over itself and all earlier parts.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub struct Run {
     pub root: BlockPointer,
     pub part_count: u32,
@@ -31,11 +31,20 @@ pub struct Run {
 }
 
 /// Where a run's records stand in the account's log.
-#[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct RunOrder {
     pub time: RunTime,
-    /// No log entry in the run was recorded in a later block.
-    pub max_height: Height,
+    /// The run has the summary of no location from this one on.
+    pub end_position: LogPosition,
+}
+
+/// The locations that a checkpoint covers. Earlier releases fail on a head that has it.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct LogRange {
+    /// Its runs have the effect of the locations below this one.
+    pub end_position: LogPosition,
+    /// The locations that its writer took from the ledger while the catalog was incomplete. Readers apply them.
+    pub deferred_locations: Vec<(LogPosition, LogLocation)>,
 }
 
 /// What a head has on a network with catalog logs. Without it, the head has the format of protocol version 2.
@@ -79,7 +88,7 @@ pub struct Charge {
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Head {
     pub previous_id: Option<FileId>,
-    /// Some first components of the paths that the commit changed.
+    /// Some first components of the paths that an earlier release's commit changed.
     pub root_names: Vec<Vec<u8>>,
     pub changed_path_count: u64,
     pub idle_runs: Vec<Run>,
@@ -91,6 +100,8 @@ pub struct Head {
     pub charges: Vec<Charge>,
     #[borsh(skip)]
     pub log_state: Option<LogState>,
+    #[borsh(skip)]
+    pub log_range: Option<LogRange>,
 }
 
 /// A head, followed by all of its skipped fields if it has a `log_state`.
@@ -102,7 +113,8 @@ impl BorshSerialize for StoredHead {
         head.serialize(writer)?;
         let Some(log_state) = &head.log_state else { return Ok(()) };
         let marks = Vec::from_iter(head.unread_files.iter().map(|file| file.mark));
-        (log_state, Vec::from_iter(head.list_runs().map(|run| run.order)), marks).serialize(writer)
+        (log_state, Vec::from_iter(head.list_runs().map(|run| run.order)), marks).serialize(writer)?;
+        head.log_range.iter().try_for_each(|range| range.serialize(writer))
     }
 }
 
@@ -110,8 +122,12 @@ impl BorshDeserialize for StoredHead {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (mut head, mut extension) = (Head::deserialize_reader(reader)?, Vec::new());
         if reader.read_to_end(&mut extension)? > 0 {
-            let (log_state, orders, marks): (_, Vec<_>, Vec<_>) = borsh::from_slice(&extension)?;
-            head.log_state = Some(log_state);
+            let mut rest = &extension[..];
+            let (log_state, mut orders, marks) = <(LogState, Vec<RunOrder>, Vec<CommitMark>)>::deserialize(&mut rest)?;
+            (head.log_state, head.log_range) =
+                (Some(log_state), (!rest.is_empty()).then(|| borsh::from_slice(rest)).transpose()?);
+            // Earlier releases stored a block height there.
+            orders.iter_mut().filter(|_| head.log_range.is_none()).for_each(|order| order.end_position = 0);
             let runs = head.idle_runs.iter_mut().chain(head.merges.iter_mut().flat_map(|merge| &mut merge.inputs));
             runs.zip(orders).for_each(|(run, order)| run.order = order);
             head.unread_files.iter_mut().zip(marks).for_each(|(file, mark)| file.mark = mark);

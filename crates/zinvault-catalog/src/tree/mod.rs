@@ -7,19 +7,21 @@ mod block;
 mod commit;
 mod cursor;
 mod head;
+mod listing;
 mod reader;
 mod table;
 mod time;
 
 use bytes::Bytes;
 
-pub(super) use block::Secret;
-pub(super) use commit::{Commit, CommitFile, read_overriding_settings};
+pub(super) use block::{BlockPointer, Secret};
+pub(super) use commit::{Commit, CommitFile};
 pub(super) use cursor::{Cursor, Sources};
-pub(super) use head::{Charge, Head, Run, RunOrder, UnreadFile};
+pub(super) use head::{Charge, Head, LogRange, Run, RunOrder, UnreadFile};
+pub(super) use listing::{Listing, build_listing};
 pub(super) use reader::BlockReader;
 pub(super) use table::Table;
-pub(super) use time::{PROVISIONAL_TIME_FLAG, RunTime, replace_time, split_time};
+pub(super) use time::{RunTime, UNASSIGNED_TIME, replace_time, split_time};
 
 /// A key and its value.
 pub(super) type Record = (Bytes, Bytes);

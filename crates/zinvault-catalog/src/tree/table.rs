@@ -72,27 +72,6 @@ impl Table {
 
     /// Holds no lock between records.
     pub fn list_records(&self) -> impl Iterator<Item = Record> + Send {
-        self.list_records_below(Vec::new())
-    }
-
-    /// Like [`Table::list_records`], for the keys that start with `prefix`.
-    pub fn list_records_below(&self, prefix: Vec<u8>) -> impl Iterator<Item = Record> + Send {
-        std::iter::successors(self.find_first_record(&prefix), |(key, _)| self.find_first_record(&get_next_key(key)))
-            .take_while(move |(key, _)| key.starts_with(&prefix))
-    }
-
-    /// Removes the record at `key` if `predicate` accepts its value, and returns whether it did.
-    pub fn remove_record_if(&self, key: &[u8], predicate: impl FnOnce(&[u8]) -> bool) -> bool {
-        let mut packed_records = self.0.write();
-        packed_records.get(key).is_some_and(|record| predicate(&record.bytes[record.key_length..]))
-            && packed_records.remove(key)
-    }
-
-    pub fn count_records(&self) -> usize {
-        self.0.read().len()
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.count_records() == 0
+        std::iter::successors(self.find_first_record(&[]), |(key, _)| self.find_first_record(&get_next_key(key)))
     }
 }

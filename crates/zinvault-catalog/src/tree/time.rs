@@ -1,13 +1,13 @@
 //! The time at the start of each value, which decides between the values of one key.
 //!
-//! A change gets its time from its position in the account's log. A commit's position is unknown while its files are
-//! written, so its values have *provisional* times, and readers replace them.
+//! A change gets its time from its position in the account's log. A writer does not know that position, so readers
+//! assign the times.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-/// Marks a provisional time, whose other bits are the writer's clock.
-pub const PROVISIONAL_TIME_FLAG: u64 = 1 << 62;
+/// The time of a change without a position. Earlier releases added their clock to it.
+pub const UNASSIGNED_TIME: u64 = 1 << 62;
 
 /// Splits `value` into its time and the rest.
 pub fn split_time(value: &[u8]) -> (u64, &[u8]) {
@@ -24,16 +24,16 @@ pub fn replace_time(value: &Bytes, convert_time: impl FnOnce(u64) -> u64) -> Byt
 }
 
 /// How the times in a run are read.
-#[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum RunTime {
-    /// No time is provisional.
+    /// Every time is assigned.
     #[default]
     Stored,
-    Commit {
-        /// The time of the commit's position. It is `None` in that commit's own head.
+    /// A listing, or the own changes of an earlier release's commit.
+    Assigned {
+        /// The time of its position. It is `None` in such a commit's own head.
         time_ms: Option<u64>,
-        /// Set for the changes of a process that ended before it published them. They keep its clock's times, so
-        /// that they replace nothing newer.
+        /// Set if that commit had the changes of a killed process, which keep the times of its clock.
         is_late: bool,
     },
 }
@@ -41,8 +41,8 @@ pub enum RunTime {
 impl RunTime {
     /// Returns the time that counts for a value with `stored_time_ms`.
     pub fn convert_time(self, stored_time_ms: u64) -> u64 {
-        let Self::Commit { time_ms, is_late } = self else { return stored_time_ms };
-        let own_time_ms = if is_late { stored_time_ms & !PROVISIONAL_TIME_FLAG } else { stored_time_ms };
+        let Self::Assigned { time_ms, is_late } = self else { return stored_time_ms };
+        let own_time_ms = if is_late { stored_time_ms & !UNASSIGNED_TIME } else { stored_time_ms };
         own_time_ms.min(time_ms.unwrap_or(u64::MAX))
     }
 }

@@ -14,7 +14,7 @@ use scenario::{Faults, Rule, Scenario, Write};
 use search::explore_states;
 use world::Violation;
 
-const ALL_KINDS: usize = 5;
+const ALL_KINDS: usize = 6;
 const NO_FAULTS: Faults = Faults {
     kill_count: 0,
     resume_count: 0,
@@ -108,7 +108,9 @@ fn list_write_sequences(write_count: usize, kind_count: usize) -> Vec<Vec<Write>
         let list_kinds = move |process_index| {
             let put = Write::put(process_index, content);
             let (delete, renew) = (Write::delete(process_index), Write::renew(process_index, 1));
-            let kinds: [_; ALL_KINDS] = [put, delete, put.with_condition(None), put.with_paths(&[0, 1]), renew];
+            let two_paths = put.with_paths(&[0, 1]);
+            let kinds: [_; ALL_KINDS] =
+                [put, delete, put.with_condition(None), two_paths, renew, Write { is_atomic: true, ..two_paths }];
             kinds.into_iter().take(kind_count)
         };
         (0..=used_count.min(2)).flat_map(list_kinds).map(move |write| [&writes[..], &[write]].concat())

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use zinvault_catalog::replay::{self, Lookup, Position, Version, apply_entry, apply_gap};
+use zinvault_catalog::replay::{self, Position, Status, Version, apply_entry, apply_gap};
 use zinvault_ledger::catalog_log::LogPosition;
 
 use crate::scenario::{Content, Path, Rule, Scenario};
@@ -106,7 +106,7 @@ impl Network {
         let has_no_file = |version: &&Version<Content>| {
             version.content.is_none() || self.locations[version.position.location as usize].is_expired
         };
-        match view.state.find_current_version(&path) {
+        match find_current_version(&view.state, &path) {
             _ if view.is_unusable => Answer::Unknown,
             Lookup::Certain(version) => Answer::Known(version.and_then(|version| version.content)),
             Lookup::Uncertain(candidates) if !view.has_error && candidates.iter().all(has_no_file) => {
@@ -133,4 +133,29 @@ impl Network {
     pub fn has_unreachable_part(&self) -> bool {
         self.locations.iter().any(|part| part.is_unreachable) || self.checkpoint.iter().any(|part| part.is_unreachable)
     }
+}
+
+/// The current version of a path.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Lookup<'a> {
+    /// `None` if the path has never been written.
+    Certain(Option<&'a Version<Content>>),
+    /// It is one of these, or else lies in a missing location.
+    Uncertain(Vec<&'a Version<Content>>),
+}
+
+/// Finds the current version of `path`.
+pub fn find_current_version<'a>(state: &'a CatalogState, path: &Path) -> Lookup<'a> {
+    let mut candidates = Vec::new();
+    for version in state.list_versions(path, 0).iter().rev().filter(|version| version.status != Status::Rejected) {
+        let is_applied = version.status == Status::Applied;
+        if is_applied && candidates.is_empty() && version.position.location >= state.horizon {
+            return Lookup::Certain(Some(version));
+        }
+        candidates.push(version);
+        if is_applied {
+            break;
+        }
+    }
+    if candidates.is_empty() && state.horizon == 0 { Lookup::Certain(None) } else { Lookup::Uncertain(candidates) }
 }

@@ -15,11 +15,12 @@ pub struct Write {
     pub content: Option<Content>,
     /// The content that a conditional write expects.
     pub expected_content: Option<Option<Content>>,
+    pub is_atomic: bool,
 }
 
 impl Write {
     pub const fn put(process_index: usize, content: Content) -> Self {
-        Self { process_index, paths: &[0], content: Some(content), expected_content: None }
+        Self { process_index, paths: &[0], content: Some(content), expected_content: None, is_atomic: false }
     }
 
     pub const fn delete(process_index: usize) -> Self {

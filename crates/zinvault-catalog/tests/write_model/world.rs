@@ -2,10 +2,10 @@
 
 use std::rc::Rc;
 
-use zinvault_catalog::replay::{Lookup, WriteId};
+use zinvault_catalog::replay::WriteId;
 
 use crate::monitor::{Configuration, Monitor, WriteSet};
-use crate::network::{Answer, Network, UnsavedEntry};
+use crate::network::{Answer, Lookup, Network, UnsavedEntry, find_current_version};
 use crate::scenario::{Content, Faults, MAX_WRITE_COUNT, PATHS, Path, Rule, Scenario};
 use crate::writer::{Phase, WriteState};
 
@@ -20,6 +20,8 @@ pub enum Violation {
     LaterWriteReplaced,
     /// A write is refused although nothing conflicts with it.
     NeedlessRefusal,
+    /// An atomic write has changed some of its paths only.
+    PartlyApplied,
     /// Every part is reachable, but a path is unknown whose term is not about to end.
     NameLostBeforeFile,
     /// A running writer cannot end its write.
@@ -282,7 +284,7 @@ impl World {
 
     fn begin_write(&mut self, scenario: &Scenario, index: usize) {
         let write = scenario.writes[index];
-        let write_id = WriteId { session_id: self.session_ids[write.process_index].into(), counter: index as u32 };
+        let write_id = WriteId { session_id: [self.session_ids[write.process_index]; 12], counter: index as u64 };
         for (earlier_index, earlier) in self.writes.iter().enumerate() {
             let is_in_session_order = earlier.write_id.session_id == write_id.session_id
                 && !write.is_conditional()
@@ -405,7 +407,7 @@ impl World {
     /// A path may be unknown only during an outage, or once the parts that were stored with its version begin to expire.
     fn check_unknown_path(&self, path: Path) -> Result<(), Violation> {
         let (network, state) = (&self.network, self.network.replay_all_locations());
-        let Lookup::Certain(Some(version)) = state.find_current_version(&path) else { return Ok(()) };
+        let Lookup::Certain(Some(version)) = find_current_version(&state, &path) else { return Ok(()) };
         let epoch = network.locations[version.position.location as usize].epoch;
         let is_expiring = network.locations.iter().any(|part| part.is_expired && part.epoch >= epoch);
         if is_expiring || network.has_unreachable_part() { Ok(()) } else { Err(Violation::NameLostBeforeFile) }

@@ -47,7 +47,14 @@ impl World {
             || scenario.writes[index].is_conditional();
         let if_version = if has_condition { if_version as LogPosition } else { LogPosition::MAX };
         let changes = paths.iter().map(|&(path, is_history_only)| PathChange { path, content, is_history_only });
-        let entry = Rc::new(Entry { write_id, if_version, is_conditional, changes: changes.collect() });
+        let entry = Rc::new(Entry {
+            write_id,
+            if_version,
+            is_conditional,
+            start_height: index as u64,
+            is_atomic: scenario.writes[index].is_atomic,
+            changes: changes.collect(),
+        });
         let unsaved_entries = &mut self.network.unsaved_entries;
         let insert_index = unsaved_entries.partition_point(|it| it.entry.write_id.counter <= write_id.counter);
         unsaved_entries.insert(insert_index, UnsavedEntry { entry, is_recorded: false, is_awaited: true });
@@ -109,20 +116,25 @@ impl World {
         Ok(true)
     }
 
-    /// Returns whether a write that began later has replaced `path`, so that this one counts as the version before it.
-    fn has_successor(&self, scenario: &Scenario, view: &View, index: usize, path: Path) -> bool {
-        let WriteState { write_id, phase, if_version, .. } = self.writes[index];
-        let is_successor = |version: &Version<Content>| {
-            let is_conditional = scenario.writes[version.write_id.counter as usize].is_conditional();
-            version.status == Status::Applied
-                && (!is_conditional || !scenario.has_rule(Rule::NoYieldToConditionalWrite))
-                && version.write_id.counter > write_id.counter
-                && (version.write_id.session_id == write_id.session_id || scenario.has_start_order)
-        };
-        scenario.has_rule(Rule::WriteYieldsToItsSuccessor)
-            && !scenario.writes[index].is_conditional()
-            && (phase == Phase::Live || !scenario.has_rule(Rule::ResumedWriteNeverYields))
-            && view.state.list_versions(&path, if_version).iter().any(is_successor)
+    /// If a write that began later has replaced `path`, returns whether this one counts as the version before it.
+    /// Otherwise it fails.
+    fn judge_successor(&self, scenario: &Scenario, view: &View, index: usize, path: Path) -> Option<bool> {
+        let (WriteState { write_id, phase, if_version, .. }, write) = (&self.writes[index], scenario.writes[index]);
+        let may_yield = scenario.has_rule(Rule::WriteYieldsToItsSuccessor)
+            && !write.is_conditional()
+            && (*phase == Phase::Live || !scenario.has_rule(Rule::ResumedWriteNeverYields));
+        let is_conditional =
+            |version: &Version<Content>| scenario.writes[version.write_id.counter as usize].is_conditional();
+        if !scenario.has_rule(Rule::NoYieldToConditionalWrite) {
+            let is_later =
+                |it: &Version<Content>| it.status == Status::Applied && it.write_id.counter > write_id.counter;
+            return (may_yield && view.state.list_versions(&path, *if_version).iter().any(is_later)).then_some(true);
+        }
+        // The start height of each write is its index.
+        let recorded_height = scenario.has_start_order.then_some(index as u64 + 1);
+        let successor =
+            view.state.find_successor(&path, *write_id, *if_version, recorded_height).filter(|_| may_yield)?;
+        Some(!is_conditional(successor) && !write.is_atomic)
     }
 
     /// Judges an attempt whose entry is saved. Returns `Ok(false)` if the writer has to wait for a better view.
@@ -130,16 +142,28 @@ impl World {
         let end_position = self.network.locations.len();
         let view = self.network.read_view(scenario, end_position);
         let WriteState { write_id, phase, if_version, .. } = self.writes[index];
-        for path in std::mem::take(&mut self.writes[index].open_paths) {
+        if scenario.writes[index].is_atomic {
+            let state = self.network.replay_all_locations();
+            let outcomes = scenario.writes[index].paths.iter().map(|path| state.find_outcome(path, write_id, 0));
+            if outcomes.collect::<std::collections::HashSet<_>>().len() > 1 {
+                return Err(Violation::PartlyApplied);
+            }
+        }
+        let paths = std::mem::take(&mut self.writes[index].open_paths);
+        let is_refused_as_a_whole = scenario.writes[index].is_atomic
+            && paths.iter().any(|&path| self.judge_successor(scenario, &view, index, path).is_some());
+        for path in paths {
             let outcome = view.state.find_outcome(&path, write_id, if_version);
             if outcome == Status::Undecided && scenario.has_rule(Rule::RetryNeedsKnownOutcome) {
                 if view.has_error || phase == Phase::Live {
                     return Ok(false);
                 }
                 // The evidence has expired, so the write ends without a result for this path.
-            } else if outcome == Status::Applied || self.has_successor(scenario, &view, index, path) {
+            } else if outcome == Status::Applied {
                 self.report_result(scenario, index, path, true)?;
-            } else if phase == Phase::Resumed {
+            } else if let Some(is_applied) = self.judge_successor(scenario, &view, index, path) {
+                self.report_result(scenario, index, path, is_applied)?;
+            } else if phase == Phase::Resumed || is_refused_as_a_whole {
                 self.report_result(scenario, index, path, false)?;
             } else if scenario.has_rule(Rule::RejectedLiveWriteRetries) {
                 self.writes[index].open_paths.push(path);

@@ -5,13 +5,17 @@ use std::collections::HashMap;
 
 use bytes::Bytes;
 use zinvault_client::time::get_current_time_ms;
+use zinvault_client::wire::StoredEntry;
 use zinvault_client::wire::{
     BlockEvents, ChainProofRequest, DealEvent, DealQuery, DealsResponse, SealEvent, StateAnchor, StateRequest,
     StateResponse, StoredDeal,
 };
 use zinvault_ledger::Hash;
+use zinvault_ledger::account::Account;
+use zinvault_ledger::catalog_log::{LogLocation, list_entries};
 use zinvault_ledger::certificate::{BlockRef, Certificate, PrecommitGroup, VoteKind, compute_vote_digest};
 use zinvault_ledger::crypto::Keyring;
+use zinvault_ledger::crypto::PublicKey;
 use zinvault_ledger::deal::{Deal, DealEntry, DealProof, VolumePrefix};
 use zinvault_ledger::genesis::Genesis;
 use zinvault_ledger::header::{Header, SignedHeader};
@@ -42,6 +46,8 @@ pub struct Chain {
     /// The copies that volume 0 has in that state.
     /// Gives volume 0 a parity group in that state. The operator with this index holds the second shard.
     pub shard_holder_index: Option<usize>,
+    /// Gives these keys funded accounts with catalog logs in that state.
+    pub account_keys: Vec<PublicKey>,
     /// The state of every block, if the genesis document has accounts.
     pub fixed_state: Option<State>,
     founder_keyrings: Vec<Keyring>,
@@ -71,6 +77,7 @@ impl Chain {
             term_ms: 3_600_000,
             state_version: None,
             shard_holder_index: None,
+            account_keys: Vec::new(),
             fixed_state: (!genesis.accounts.is_empty()).then(|| State::from_genesis(genesis).unwrap()),
             founder_keyrings: (0..genesis.founders.len()).map(|index| make_keyring(0, index)).collect(),
             volume_states: HashMap::new(),
@@ -152,7 +159,37 @@ impl Chain {
                 Some(Coverage { group_id, deal_count: volume.prefix.deal_count, has_lapsed: false });
         }
         zinvault_ledger::test_utils::replace_volume(&mut state, volume);
+        for key in &self.account_keys {
+            let (account_id, mut account) = (
+                zinvault_ledger::ids::AccountId::from_first_key(key),
+                Account { balance: 1 << 40, ..Account::new(*key) },
+            );
+            for StoredEntry { deal_index, leaves, .. } in self.list_catalog_entries() {
+                // The new block saves the deals of three blocks before it.
+                if leaves.entry.account_id == account_id && leaves.entry.height + 2 <= self.get_tip().height {
+                    let mut location = LogLocation::new(0, deal_index - u32::from(leaves.file.is_some()));
+                    location.add_entry(deal_index, &leaves);
+                    account.catalog_log.locations.push(location);
+                }
+            }
+            zinvault_ledger::test_utils::replace_account(&mut state, account_id, account);
+        }
         state
+    }
+
+    pub fn list_catalog_entries(&self) -> impl Iterator<Item = StoredEntry> {
+        list_entries((0..).zip(&self.entries)).map(|(deal_index, leaves)| StoredEntry {
+            deal_index,
+            leaves,
+            bytes: self.files[&leaves.entry.file_id].to_vec(),
+        })
+    }
+
+    /// Returns the state of the final block, if it has accounts.
+    pub fn find_account_state(&self) -> Option<&State> {
+        self.fixed_state
+            .as_ref()
+            .or(self.volume_states.get(&self.get_finalized_height()).filter(|_| !self.account_keys.is_empty()))
     }
 
     /// Proves volumes and operators of the final block, if it was added with `state_version`.
@@ -161,7 +198,13 @@ impl Chain {
         let volumes = request.volume_ids.iter().map(|&volume_id| state.prove_volume(volume_id)).collect();
         let operators = request.operator_ids.iter().map(|id| (*id, state.prove_operator(id))).collect();
         let anchor = StateAnchor::New(self.prove_finality(None).into());
-        Some(StateResponse { anchor, accounts: vec![], volumes, operators })
+        let accounts = request
+            .account_ids
+            .iter()
+            .filter(|_| !self.account_keys.is_empty())
+            .map(|id| state.prove_account(id))
+            .collect();
+        Some(StateResponse { anchor, accounts, volumes, operators })
     }
 
     /// Like [`Self::prove_entries`]. That state has no orders.

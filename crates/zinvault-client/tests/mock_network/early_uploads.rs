@@ -59,6 +59,7 @@ async fn accept_upload(
     let (deal, mut chain) = (split_early_upload(&headers, &mut bytes)?.deal, network.chain.lock());
     counts.deal_count.fetch_add(1, Ordering::SeqCst);
     chain.files.insert(deal.file_id, bytes.split_off(deal.entry_size() as usize).into());
+    chain.files.extend(deal.catalog_entry.map(|attached| (attached.file_id, bytes.into())));
     chain.pool.push(deal);
     Ok(Encoded(UploadResponse { volume_id: 0 }))
 }

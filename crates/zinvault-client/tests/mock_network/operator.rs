@@ -158,7 +158,7 @@ async fn accept_upload(
     mut body: Bytes,
 ) -> Result<Encoded<UploadResponse>, WireError> {
     let (deal, mut chain) = (decode_deal_header(&headers)?.deal, operator.network.chain.lock());
-    let body = body.split_off(deal.entry_size() as usize);
+    let entry = body.split_to(deal.entry_size() as usize);
     if FileDigest::from_bytes(&body) != (FileDigest { file_id: deal.file_id, sha256: deal.sha256, size: deal.size }) {
         return Err(WireError::new(ErrorCode::DigestMismatch, "mock digest mismatch"));
     }
@@ -167,6 +167,7 @@ async fn accept_upload(
         Behavior::DropsUploads => {}
         _ => {
             chain.files.insert(deal.file_id, body);
+            chain.files.extend(deal.catalog_entry.map(|attached| (attached.file_id, entry)));
             chain.pool.push(deal);
         }
     }

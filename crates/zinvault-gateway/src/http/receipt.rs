@@ -12,6 +12,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use zinvault_client::receipt::{Receipt, ReceiptForm};
+use zinvault_client::time::get_current_time_ms;
 use zinvault_client::wire::{ErrorCode, WireError};
 use zinvault_client::{Client, ClientError, Progress, StageDurations};
 use zinvault_ledger::ids::{AccountId, FileId};
@@ -157,7 +158,10 @@ async fn wait_for_any_account(
 ) -> Result<Finding, WireError> {
     loop {
         let pending_uploads = Vec::from_iter(uploads.iter().filter(|upload| upload.result.get().is_none()));
-        let receipts = uploads.iter().filter_map(|upload| upload.result.get()?.as_ref().ok());
+        // The sender of a repeated upload names its account, and so waits for that upload instead.
+        let earlier_receipts = pending_uploads.iter().filter_map(|upload| upload.earlier_receipt.get());
+        let earlier_receipts = earlier_receipts.filter(|receipt| receipt.entry().expires_at_ms > get_current_time_ms());
+        let receipts = uploads.iter().filter_map(|upload| upload.result.get()?.as_ref().ok()).chain(earlier_receipts);
         if let Some(receipt) = receipts.min_by_key(|receipt| receipt.entry().height) {
             let earlier_receipt = find_earlier_receipt(client, receipt, None).await?;
             return Ok(Finding::from(earlier_receipt.as_ref().unwrap_or(receipt)));

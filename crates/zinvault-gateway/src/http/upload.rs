@@ -85,6 +85,7 @@ pub(super) async fn post_file(
     if has_separate_name && name_id.is_some()
         || services.uploads.list_uploads(&file_id).len() > 1
         || !upload.pending_names.is_closed()
+        || upload.earlier_receipt.get().is_some()
     {
         location += &format!("?account_id={}", upload.account_id);
         location.extend(name_id.map(|name_id| format!("&name_id={name_id}")));
@@ -165,7 +166,7 @@ async fn evaluate_replaces(
         return Err(WireError::new(ErrorCode::BadRequest, message));
     };
     let evaluate_in = async |view: View| {
-        let (entry, guard) = view.find_guarded_entry(name.as_bytes()).await;
+        let (entry, guard) = (view.find_entry(name.as_bytes()).await, view.get_guard());
         let current_id = entry.filter(|it| !it.is_expired(get_current_time_ms())).map(|it| it.digest.file_id);
         view.check_complete().map(|()| (Some(guard), current_id.filter(|_| current_id != expected_id)))
     };

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::sync::oneshot;
-use zinvault_catalog::{Attributes, Catalog, CatalogClient, Naming, PendingWrite, Repetition, StampedWrite, Write};
+use zinvault_catalog::{Attributes, Catalog, CatalogClient, LegacyWrite, LogEntry, Naming, PendingWrite, Write};
 use zinvault_client::receipt::Receipt;
 use zinvault_client::wire::{ErrorCode, WireError};
 use zinvault_client::{AccountKey, Client, ClientError, UploadRequest};
@@ -18,7 +18,7 @@ use crate::accounts::QUOTE_TIMEOUT;
 const ABANDONMENT_TIME_UNITS: u32 = 3;
 const RETRY_TIME_UNITS: u32 = 6;
 
-/// A spool record's metadata. The release of protocol version 2 wrote the first three variants.
+/// A spool record's metadata. Only earlier releases wrote the first five variants.
 #[derive(BorshSerialize, BorshDeserialize)]
 enum StoredListing {
     Unnamed {
@@ -30,9 +30,11 @@ enum StoredListing {
         accepted_at_ms: u64,
     },
     DealOnly,
-    Write(Box<StampedWrite>),
-    /// A write that a restart does not send again. It may have been sent, so later writes must supersede it.
-    AwaitedWrite(Box<StampedWrite>),
+    LegacyWrite(Box<LegacyWrite>),
+    LegacyAwaitedWrite(Box<LegacyWrite>),
+    Write(Box<LogEntry>),
+    /// A write that a restart does not send again. It may have been sent.
+    AwaitedWrite(Box<LogEntry>),
 }
 
 /// How long the gateway pursues an upload's name.
@@ -44,7 +46,7 @@ pub(crate) enum Commitment {
     WhileAwaited,
 }
 
-/// Gives `false` if the write's guard has failed or it was preempted. After an error, an unsent write is given up.
+/// Gives `false` if a concurrent write has made it fail. After an error, an unsent write is given up.
 pub(crate) type ListingReceiver = oneshot::Receiver<Result<bool, WireError>>;
 
 /// The write of one upload.
@@ -56,58 +58,55 @@ pub(crate) struct Listing {
     /// The write that `write` has replaced.
     abandoned_write: Option<Box<PendingWrite>>,
     commitment: Commitment,
-    /// A name is written again, since a late write of another process would otherwise replace it. A resumed
-    /// write is skipped if the catalog has it, or its content with a later time.
-    repetition: Repetition,
     result_sender: oneshot::Sender<Result<bool, WireError>>,
 }
 
 /// Builds the write of `POST /v1/files`.
 pub(crate) fn build_write(path: Option<String>, content_type: Option<String>) -> Write {
-    Naming { path: path.map(Vec::from), attributes: Attributes { content_type, ..Attributes::default() } }.into()
+    build_naming(path, content_type).into()
+}
+
+fn build_naming(path: Option<String>, content_type: Option<String>) -> Naming {
+    Naming { path: path.map(Vec::from), attributes: Attributes { content_type, ..Attributes::default() } }
 }
 
 impl Listing {
     pub fn new(catalog: Arc<Catalog>, write: PendingWrite, commitment: Commitment) -> (Self, ListingReceiver) {
         let (result_sender, result_receiver) = oneshot::channel();
         (
-            Self {
-                is_exclusive: false,
-                catalog,
-                write,
-                abandoned_write: None,
-                commitment,
-                repetition: Repetition::Write,
-                result_sender,
-            },
+            Self { is_exclusive: false, catalog, write, abandoned_write: None, commitment, result_sender },
             result_receiver,
         )
     }
 
     /// Restores the listing of a spool record. Records of release 0.1.0 have no `metadata`.
     pub(super) fn resume(catalog: &Arc<Catalog>, metadata: &[u8]) -> Self {
-        let write = match codec::decode(metadata, metadata.len())
-            .unwrap_or(StoredListing::Unnamed { content_type: None })
-        {
-            StoredListing::Write(stamped) => catalog.resume_write(*stamped),
-            StoredListing::AwaitedWrite(stamped) => {
-                let mut listing = Self::new(catalog.clone(), catalog.resume_write(*stamped), Commitment::Durable).0;
-                listing.write.mark_sent();
-                listing.remove_name();
-                return listing;
+        let stored = codec::decode(metadata, metadata.len()).unwrap_or(StoredListing::Unnamed { content_type: None });
+        let is_awaited = matches!(stored, StoredListing::AwaitedWrite(_) | StoredListing::LegacyAwaitedWrite(_));
+        let write = match stored {
+            StoredListing::Write(entry) | StoredListing::AwaitedWrite(entry) => catalog.resume_write(*entry),
+            StoredListing::LegacyWrite(write) | StoredListing::LegacyAwaitedWrite(write) => {
+                catalog.resume_legacy_write(*write)
             }
             StoredListing::DealOnly => catalog.begin_write(Write::default()),
             StoredListing::Unnamed { content_type } => catalog.begin_write(build_write(None, content_type)),
             StoredListing::Named { path, content_type, accepted_at_ms } => catalog
-                .begin_write(Write { accepted_at_ms: Some(accepted_at_ms), ..build_write(Some(path), content_type) }),
+                .resume_legacy_write(LegacyWrite::from_naming(build_naming(Some(path), content_type), accepted_at_ms)),
         };
-        Self { repetition: Repetition::Skip, ..Self::new(catalog.clone(), write, Commitment::Durable).0 }
+        let (mut listing, _) = Self::new(catalog.clone(), write, Commitment::Durable);
+        if is_awaited {
+            catalog.abandon_resumed_write(&listing.write);
+            listing.remove_name();
+        }
+        listing
     }
 
-    pub(super) fn encode_metadata(&self) -> Vec<u8> {
+    /// Encodes the write for the spool. The first named write in a while waits for one read of the account.
+    pub(super) async fn encode_metadata(&self) -> Vec<u8> {
+        let entry = Box::pin(self.catalog.get_first_attempt(&self.write)).await.into();
         codec::encode(&match self.commitment {
-            Commitment::Durable => StoredListing::Write(self.write.to_resumable().into()),
-            Commitment::WhileAwaited => StoredListing::AwaitedWrite(self.write.to_resumable().into()),
+            Commitment::Durable => StoredListing::Write(entry),
+            Commitment::WhileAwaited => StoredListing::AwaitedWrite(entry),
         })
     }
 
@@ -116,12 +115,12 @@ impl Listing {
     }
 
     fn get_path(&self) -> Option<&[u8]> {
-        self.write.as_stamped().write.naming.as_ref()?.path.as_deref()
+        self.write.get_path()
     }
 
     /// Estimates what the write adds to the price of a new file.
-    pub(super) fn quote_price(&self, client: &Client) -> Result<u64, ClientError> {
-        client.quote_write(&self.catalog, &self.write.as_stamped().write, true)
+    pub(super) fn quote_price(&self) -> Result<u64, ClientError> {
+        self.catalog.quote_pending_write(&self.write, true)
     }
 
     /// Refuses a further name for the stored `file_id` that the account provably cannot pay for.
@@ -133,7 +132,7 @@ impl Listing {
         account: &AccountKey,
         file_id: &FileId,
     ) -> Result<(), WireError> {
-        let price = client.quote_write(&self.catalog, &self.write.as_stamped().write, false)?;
+        let price = self.catalog.quote_pending_write(&self.write, false)?;
         let Err(refusal) = client.check_price_now(account, price).await else { return Ok(()) };
         let is_free = !self.has_path()
             && tokio::time::timeout(QUOTE_TIMEOUT, self.catalog.may_have_path(file_id)).await.unwrap_or(true);
@@ -147,26 +146,23 @@ impl Listing {
         file_id: FileId,
     ) -> Result<Option<PendingName>, WireError> {
         let Some(path) = self.get_path().map(Vec::from) else { return Ok(None) };
-        let id = compute_name_id(&self.write.as_stamped().get_id(), &file_id);
+        let id = compute_name_id(self.write.get_id(), &file_id);
         let request = NameRequest { account_id: self.catalog.account_id(), path, file_id };
         names.insert_name(id, request, self.is_exclusive).map(Some)
     }
 
     pub(super) fn is_durable_with_guard(&self) -> bool {
-        self.commitment == Commitment::Durable && self.write.as_stamped().write.guard.is_some()
+        self.commitment == Commitment::Durable && self.write.is_conditional()
     }
 
     /// Returns whether the write took effect. A guard that a repeat of the same request has failed does not count.
     async fn send_write(&self, receipt: &Receipt) -> Result<bool, ClientError> {
-        let repetition = if self.has_path() { self.repetition } else { Repetition::Skip };
-        if self.catalog.finish_upload(&self.write, receipt, repetition).await? {
-            return Ok(!self.catalog.is_preempted(&self.write).await?);
-        }
-        if !self.is_durable_with_guard() {
-            return Ok(false);
+        let is_applied = self.catalog.finish_upload(&self.write, receipt).await?;
+        if is_applied || self.commitment != Commitment::Durable {
+            return Ok(is_applied);
         }
         let view = self.catalog.get_recent_view().await;
-        let has_succeeded = view.has_successful_write(&self.write.as_stamped().get_id()).await;
+        let has_succeeded = view.has_successful_write(self.write.get_id()).await;
         view.check_complete().map(|()| has_succeeded)
     }
 
@@ -182,9 +178,11 @@ impl Listing {
         client: &Client,
         request: &UploadRequest,
     ) -> Result<Receipt, ClientError> {
-        Box::pin(client.limit_resumed_write(&mut self.write)).await;
+        self.write.limit_legacy_write(client).await;
         let upload = Box::pin(client.upload_with_write(&self.catalog, request, &self.write));
-        if let Some(result) = run_while_committed(client, self.commitment, &mut self.result_sender, upload).await {
+        if let Some(result) =
+            run_while_committed(client, self.commitment, &self.write, &mut self.result_sender, upload).await
+        {
             return result;
         }
         self.remove_name();
@@ -200,7 +198,7 @@ impl Listing {
         receipt: &Receipt,
         name: Option<&PendingName>,
     ) -> Result<(), WireError> {
-        Box::pin(client.limit_resumed_write(&mut self.write)).await;
+        self.write.limit_legacy_write(client).await;
         if let Some(abandoned_write) = self.abandoned_write.take() {
             self.catalog.release_abandoned_write(*abandoned_write, &self.write, receipt);
         }
@@ -208,11 +206,11 @@ impl Listing {
             let is_durable = self.commitment == Commitment::Durable;
             let mut result_sender = std::mem::replace(&mut self.result_sender, oneshot::channel().0);
             let write = Box::pin(self.send_write(receipt));
-            let result = run_while_committed(client, self.commitment, &mut result_sender, write).await;
+            let result = run_while_committed(client, self.commitment, &self.write, &mut result_sender, write).await;
             self.result_sender = result_sender;
             let error = match result {
                 Some(Ok(is_applied)) => {
-                    let is_taken = !is_applied && self.is_durable_with_guard();
+                    let is_taken = !is_applied && is_durable;
                     let _ = self.result_sender.send(Ok(is_applied));
                     return if is_taken { Err(build_concurrent_write_error()) } else { Ok(()) };
                 }
@@ -241,6 +239,7 @@ impl Listing {
 async fn run_while_committed<T>(
     client: &Client,
     commitment: Commitment,
+    write: &PendingWrite,
     result_sender: &mut oneshot::Sender<Result<bool, WireError>>,
     operation: impl Future<Output = T>,
 ) -> Option<T> {
@@ -251,11 +250,13 @@ async fn run_while_committed<T>(
     }
     let abandonment = async {
         result_sender.closed().await;
+        write.stop_retries();
         tokio::time::sleep(ABANDONMENT_TIME_UNITS * client.network().time_unit()).await;
     };
     tokio::select! {
-        result = operation => Some(result),
+        biased;
         () = abandonment => None,
+        result = operation => Some(result),
     }
 }
 
@@ -286,8 +287,8 @@ mod tests {
     #[tokio::test]
     async fn resumed_upload_replaces_no_newer_version() {
         let [crashed, restarted] = open_catalogs();
-        let metadata = Listing::new(crashed.clone(), begin_write(&crashed), Commitment::Durable).0.encode_metadata();
-        tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+        let metadata =
+            Listing::new(crashed.clone(), begin_write(&crashed), Commitment::Durable).0.encode_metadata().await;
         apply_write(&restarted, &begin_write(&restarted), 2).await;
         apply_write(&restarted, &Listing::resume(&restarted, &metadata).write, 1).await;
         assert_eq!(read_size(&restarted).await, 2);
@@ -301,7 +302,7 @@ mod tests {
             [&account, &new_account].map(|it| Arc::new(Catalog::open(store.clone(), it.clone(), None).unwrap()));
         let (listing, _) = Listing::new(old.clone(), begin_write(&old), Commitment::Durable);
         let (names, file_id, metadata) =
-            (PendingNames::default(), MemoryStore::build_deal(1).file_id, listing.encode_metadata());
+            (PendingNames::default(), MemoryStore::build_deal(1).file_id, listing.encode_metadata().await);
         let name_id = listing.register_name(&names, file_id).unwrap().unwrap().id;
         apply_write(&old, &listing.write, 1).await;
         old.rotate_key(&new_account.keyring).await.unwrap();
@@ -313,9 +314,10 @@ mod tests {
     async fn write_after_a_restart_supersedes_an_interrupted_one() {
         let [crashed, restarted] = open_catalogs();
         let (interrupted, _) = Listing::new(crashed.clone(), begin_write(&crashed), Commitment::WhileAwaited);
-        let resumed = Listing::resume(&restarted, &interrupted.encode_metadata());
+        let resumed = Listing::resume(&restarted, &interrupted.encode_metadata().await);
         assert!(!resumed.has_path());
         apply_write(&restarted, &begin_write(&restarted), 2).await;
+        interrupted.write.stop_retries();
         apply_write(&crashed, &interrupted.write, 1).await;
         assert_eq!(read_size(&restarted).await, 2);
     }
@@ -324,9 +326,9 @@ mod tests {
     async fn interrupted_write_is_known_after_a_restart_with_or_without_a_guard() {
         for has_guard in [false, true] {
             let [crashed, restarted] = open_catalogs();
-            let guard = has_guard.then_some(crashed.fetch_view().await.unwrap().find_guarded_entry(b"a").await.1);
+            let guard = has_guard.then_some(crashed.fetch_view().await.unwrap().get_guard());
             let write = crashed.begin_write(Write { guard, ..build_write(Some("a".into()), None) });
-            let metadata = Listing::new(crashed, write, Commitment::WhileAwaited).0.encode_metadata();
+            let metadata = Listing::new(crashed, write, Commitment::WhileAwaited).0.encode_metadata().await;
             let _resumed = Listing::resume(&restarted, &metadata);
             assert_eq!(restarted.list_abandoned_writes(b"a").len(), 1);
         }

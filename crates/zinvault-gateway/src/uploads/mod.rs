@@ -258,13 +258,13 @@ impl Uploads {
             Some(_) => true,
             None => {
                 admission.early_lookup = Some(self.client.start_lookup(digest.file_id, account.key.id));
-                account.check_balance(&self.client, &digest, listing.quote_price(&self.client)?).await?
+                account.check_balance(&self.client, &digest, listing.quote_price()?).await?
             }
         };
         if is_paid {
             Box::pin(listing.check_name_balance(&self.client, &account.key, &digest.file_id)).await?;
         }
-        let (uploads, account, metadata) = (self.clone(), account.key.clone(), listing.encode_metadata());
+        let (uploads, account, metadata) = (self.clone(), account.key.clone(), listing.encode_metadata().await);
         let name = listing.register_name(&self.pending_names, digest.file_id)?;
         let (name_id, has_separate_name) =
             (name.as_ref().map(|name| name.id), is_paid || listing.is_durable_with_guard());

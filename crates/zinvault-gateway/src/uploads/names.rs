@@ -58,14 +58,16 @@ impl ListedNames {
 }
 
 /// Returns `write_id`, followed by part of a hash that binds it to `file_id`.
-pub(super) fn compute_name_id(write_id: &WriteId, file_id: &FileId) -> NameId {
+pub(super) fn compute_name_id(write_id: WriteId, file_id: &FileId) -> NameId {
+    let write_id = write_id.to_bytes();
     let mut id = blake3::derive_key("zinvault gateway name id", &[&write_id[..], &file_id.0].concat());
-    id[..write_id.len()].copy_from_slice(write_id);
+    id[..WriteId::LENGTH].copy_from_slice(&write_id);
     Hash(id)
 }
 
 pub(super) async fn has_name(catalog: &Catalog, id: NameId, file_id: &FileId) -> Result<bool, ClientError> {
-    let Some(write_id) = id.0.first_chunk().filter(|it| compute_name_id(it, file_id) == id) else { return Ok(false) };
+    let write_id = borsh::from_slice(&id.0[..WriteId::LENGTH]).ok();
+    let Some(write_id) = write_id.filter(|&it| compute_name_id(it, file_id) == id) else { return Ok(false) };
     let view = catalog.fetch_view().await?;
     if view.has_successful_write(write_id).await {
         return Ok(true);

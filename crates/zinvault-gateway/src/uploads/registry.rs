@@ -2,8 +2,8 @@
 
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -28,6 +28,8 @@ pub(crate) struct Upload {
     /// Zero for a failure that was restored from its marker.
     pub size: u64,
     pub result: SetOnce<Result<Receipt, WireError>>,
+    /// The receipt of the saved upload that this one repeats.
+    pub earlier_receipt: OnceLock<Receipt>,
     /// Each further request for these bytes has a receiver until the network has its name.
     pub pending_names: watch::Sender<()>,
     /// Set if the last [`Self::probe_copies`] could not read the whole file.
@@ -54,6 +56,7 @@ impl Upload {
             account_id,
             size,
             result: SetOnce::new(),
+            earlier_receipt: OnceLock::new(),
             pending_names: watch::Sender::new(()),
             is_unreadable: AtomicBool::new(false),
             progress: Mutex::default(),
@@ -128,7 +131,11 @@ impl Registry {
     /// Adds `upload`, replacing the account's earlier upload of that file.
     pub fn insert_upload(&mut self, upload: Arc<Upload>) {
         let uploads = self.uploads_by_file.entry(upload.file_id).or_insert_with(|| Vec::with_capacity(1));
-        uploads.retain(|earlier| earlier.account_id != upload.account_id);
+        for earlier in uploads.extract_if(.., |earlier| earlier.account_id == upload.account_id) {
+            let receipt =
+                earlier.result.get().and_then(|result| result.as_ref().ok()).or(earlier.earlier_receipt.get());
+            receipt.into_iter().for_each(|receipt| drop(upload.earlier_receipt.set(receipt.clone())));
+        }
         uploads.push(upload);
     }
 

@@ -191,3 +191,8 @@ pub fn pad_batch(mut batch: VerifiedBatch, padding_length: usize) -> VerifiedBat
     batch.encoded_length += padding_length;
     batch
 }
+
+/// Replaces an account of `state` without regard to the rules.
+pub fn replace_account(state: &mut State, account_id: AccountId, account: crate::account::Account) {
+    state.accounts.insert(account_id, account);
+}

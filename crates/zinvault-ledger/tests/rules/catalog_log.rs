@@ -173,11 +173,23 @@ fn commit_drops_only_the_locations_that_it_names() {
 }
 
 #[test]
+fn version_5_raises_the_limit_of_locations() {
+    assert_eq!(
+        [4, 5].map(|version| zinvault_ledger::rules::Rules::for_version(version).max_log_locations),
+        [512, 4096]
+    );
+}
+
+#[test]
 fn full_log_refuses_only_its_own_entries_until_a_commit() {
     let (mut chain, account_id) = (start_chain(), derive_account_id(0));
-    (0..MAX_LOG_LOCATIONS + 2).for_each(|number| record_entry(&mut chain, number));
+    let max_location_count = chain.state.rules().max_log_locations;
+    let mut account = chain.state.get_account(&account_id).unwrap().clone();
+    account.catalog_log.locations = vec![LogLocation::new(0, 0); max_location_count - 100];
+    replace_account(&mut chain.state, account_id, account);
+    (0..102).for_each(|number| record_entry(&mut chain, number));
     run_until_settled(&mut chain);
-    assert_eq!(get_log(&chain).locations.len(), MAX_LOG_LOCATIONS);
+    assert_eq!(get_log(&chain).locations.len(), max_location_count);
     let deal = build_named_deal(&mut chain, b"deed", b"entry");
     assert_eq!(chain.state.check_deal(&deal), Err(DealError::CatalogLogFull { account_id }));
     assert!(chain.state.check_deal(&Deal { catalog_entry: None, ..deal }).is_ok());

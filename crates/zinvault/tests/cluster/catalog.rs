@@ -307,18 +307,16 @@ fn history_of_a_renewed_file_is_complete() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a file that changes before its receipt is charged")]
-fn put_that_fails_for_a_changed_file_costs_nothing() {
+
+fn put_of_a_file_that_changes_after_its_last_read_lists_the_bytes_that_it_paid_for() {
     let devnet = Devnet::start("--operators 4 --set confirmation_depth=16");
     write_file(&devnet.get_path("draft"), b"draft");
-    let get_balance = || run_as_first_client(&devnet, "balance")[0]["balance"].clone();
-    let balance = get_balance();
     let mut put = build_client_command(&devnet, &devnet.cluster.clients[0].config, "put draft").spawn().unwrap();
     let path = format!("/v1/files/{}/status", compute_file_id(b"draft"));
     wait_until("the deal is final", Duration::from_secs(60), || {
         devnet.build_get(&path).send().unwrap().status() == 200
     });
     std::fs::write(devnet.get_path("draft"), b"final text").unwrap();
-    let is_failed = !put.wait().unwrap().success();
-    assert!(!is_failed || get_balance() == balance, "known issue: a file that changes before its receipt is charged");
+    assert!(put.wait().unwrap().success());
+    assert_eq!(list_field(&run_as_first_client(&devnet, "ls draft"), "file_id"), [compute_file_id(b"draft")]);
 }

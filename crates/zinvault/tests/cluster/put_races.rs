@@ -82,11 +82,11 @@ fn check_concurrent_write(devnet: &Devnet, name: &str, fault: Fault) {
         let is_listed = || list_file_ids(devnet, "ls").contains(&other_id);
         wait_until("the upload is listed", devnet.get_intervals(240), is_listed);
     });
-    assert_eq!(summary.map(|it| it.failed_count), (fault != Fault::Kill).then_some((fault != Fault::None).into()));
+    assert_eq!(summary.map(|it| it.failed_count), (fault != Fault::Kill).then_some(0));
     let file_id = compute_file_id(name.as_bytes());
     let is_saved = || list_file_ids(devnet, "ls --versions").contains(&file_id);
     wait_until("the entry of the put is saved", devnet.get_intervals(240), is_saved);
-    let expected = if fault == Fault::None { file_id } else { compute_file_id(other_content.as_bytes()) };
+    let expected = if fault != Fault::Kill { file_id } else { compute_file_id(other_content.as_bytes()) };
     assert_eq!(list_file_ids(devnet, &format!("ls {name}")), [expected], "{name}");
 }
 
@@ -119,10 +119,10 @@ fn put_of_unchanged_content_outlasts_earlier_uploads() {
     let ids = spool_upload(&devnet, b"spooled");
     run_as_first_client(&devnet, "put land");
     devnet.crash_and_restart_gateway();
-    assert_eq!(get_name_status(&devnet, 0, &ids), 200);
+    assert_eq!(get_name_status(&devnet, 0, &ids), 409);
     assert_eq!(run_as_first_client(&devnet, "ls"), listing);
 
-    // This one begins before the `put`, and is saved between its first read and its confirmation.
+    // This one begins before the `put`, and is saved between its first read and its entry.
     let ids = spool_upload(&devnet, b"delayed");
     let resume_upload = || {
         signal_if_running(&devnet.cluster.gateways[0], Signal::CONT).unwrap();
@@ -131,12 +131,13 @@ fn put_of_unchanged_content_outlasts_earlier_uploads() {
     assert_eq!(put_file(&devnet, "land", Fault::None, resume_upload).unwrap().replaced_count, 1);
     assert_eq!(list_file_ids(&devnet, "ls"), [compute_file_id(b"deed")]);
 
+    // A `put` takes effect at its entry, so it also replaces an upload that is saved while it runs.
     let save_later_upload = || {
         devnet.save_file(b"a later block");
         assert_eq!(get_name_status(&devnet, 0, &start_upload(&devnet, b"later")), 200);
     };
-    assert_eq!(put_file(&devnet, "land", Fault::None, save_later_upload).unwrap().replaced_count, 0);
-    assert_eq!(list_file_ids(&devnet, "ls land"), [compute_file_id(b"later")]);
+    assert_eq!(put_file(&devnet, "land", Fault::None, save_later_upload).unwrap().replaced_count, 1);
+    assert_eq!(list_file_ids(&devnet, "ls land"), [compute_file_id(b"deed")]);
 }
 
 #[test]
@@ -148,7 +149,7 @@ fn failed_put_keeps_the_directory_or_the_file_of_its_name() {
     std::fs::remove_dir_all(devnet.get_path("scans")).unwrap();
     for name in ["index", "scans"] {
         write_file(&devnet.get_path(name), format!("new {name}").as_bytes());
-        assert_eq!(put_file(&devnet, name, Fault::FileChange, || {}).unwrap().failed_count, 1);
+        assert_eq!(put_file(&devnet, name, Fault::EarlyAppend, || {}).unwrap().failed_count, 1);
     }
     assert_eq!(list_file_ids(&devnet, "ls"), [compute_file_id(b"index"), compute_file_id(b"page")]);
 }

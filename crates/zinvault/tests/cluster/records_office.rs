@@ -65,7 +65,10 @@ fn interrupted_put_costs_the_quote_and_the_key_alone_restores_the_tree() {
     };
     assert_put_price(&quote["price"]);
     let quote = &run_as_first_client(&devnet, "put records --dry-run --receipt-dir none")[0];
-    assert!(quote["new_file_count"] == 0 && quote["price"].as_u64() < Some(1_500), "one small entry: {quote}");
+    assert!(
+        quote["new_file_count"] == 0 && quote["price"].as_u64() < Some(1_500 + 105 * 21),
+        "one small entry: {quote}"
+    );
     assert_put_price(&quote["price"]);
 
     let ClientConfig { genesis, key_file, .. } = ClientConfig::read_file(config_path).unwrap();
@@ -133,7 +136,10 @@ fn renewal_extends_the_term_at_the_quoted_price() {
     assert_eq!(devnet.get_balance(), balance - price);
     let statement = run_as_first_client(&devnet, "statement");
     let types: Vec<_> = statement.iter().map(|line| line["type"].as_str().unwrap()).collect();
-    assert!(types == ["genesis", "deal", "catalog", "deal", "catalog"] && statement[0]["amount"] == initial_balance);
+    assert!(
+        types == ["genesis", "deal", "catalog", "catalog", "deal", "catalog"]
+            && statement[0]["amount"] == initial_balance
+    );
 
     let first_receipt = std::fs::read(stored["receipt_path"].as_str().unwrap()).unwrap();
     assert_eq!(serde_json::from_slice::<Value>(&first_receipt).unwrap()["expires_at"], stored["expires_at"]);

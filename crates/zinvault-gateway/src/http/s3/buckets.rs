@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use s3s::dto::{Bucket, ListBucketsInput, ListBucketsOutput};
 use s3s::path::check_bucket_name;
 use s3s::{S3Result, s3_error};
-use zinvault_catalog::{Change, Setting, compute_next_time};
+use zinvault_catalog::{Change, Setting};
 use zinvault_client::time::get_current_time_ms;
 
 use super::object::to_timestamp;
@@ -46,7 +46,7 @@ impl Session<'_> {
 
     async fn set_bucket(&self, bucket: &str, exists: bool) -> S3Result {
         let mut change = Change::default();
-        change.set_bucket(bucket, exists, compute_next_time(None));
+        change.set_bucket(bucket, exists);
         self.apply_write(change.into()).await?;
         // Writes of objects look for their bucket in the last known state.
         self.catalog.get_recent_view().await;

@@ -6,7 +6,7 @@ use axum::http::HeaderMap;
 use futures::future::join_all;
 use s3s::dto::*;
 use s3s::{S3ErrorCode, S3Request, S3Result, s3_error};
-use zinvault_catalog::{Catalog, Change, Condition, Entry, EtagSet, PendingWrite, compute_next_time};
+use zinvault_catalog::{Catalog, Change, Condition, Entry, EtagSet, PendingWrite};
 
 use super::admission::SharedBodyState;
 use super::checksums::BodyCheck;
@@ -14,9 +14,6 @@ use super::conditions::{check_condition, parse_condition, parse_date};
 use super::listing::MAX_PAGE_LENGTH;
 use super::session::{Session, build_path, check_version_id};
 use super::to_s3_error;
-
-/// The deletions of one catalog entry end above this size, which leaves room for the longest key.
-const TARGET_ENTRY_BYTES: usize = 24 << 10;
 
 /// Converts the conditions on one object of `DeleteObjects`.
 fn build_condition(ObjectIdentifier { e_tag, size, last_modified_time, .. }: &ObjectIdentifier) -> Condition {
@@ -70,7 +67,7 @@ pub(super) enum Deletion {
 /// Records the deletion of an unknown key too, since a view may lack that key.
 fn build_change(path: &[u8]) -> Change {
     let mut change = Change::default();
-    change.remove_entry(path, compute_next_time(None));
+    change.remove_entry(path);
     change
 }
 
@@ -90,29 +87,26 @@ pub(super) fn plan_deletion(catalog: &Catalog, request: &S3Request<DeleteObjectI
 /// The deletions of `DeleteObjects`, each with the indices of its objects.
 pub(super) type PlannedDeletions = Vec<(S3Result<Deletion>, Vec<usize>)>;
 
-/// Groups the objects without a condition in as few entries as possible.
+/// The objects without a condition share one write.
 pub(super) fn plan_deletions(catalog: &Catalog, request: &S3Request<DeleteObjectsInput>) -> S3Result<PlannedDeletions> {
     check_xml_body(request)?;
     let DeleteObjectsInput { bucket, delete: Delete { objects, .. }, .. } = &request.input;
     if objects.len() > MAX_PAGE_LENGTH as usize {
         return Err(s3_error!(MalformedXML, "a request may delete {MAX_PAGE_LENGTH} objects, not {}", objects.len()));
     }
-    let (mut groups, mut deletions) = (Vec::<(Change, Vec<usize>)>::new(), Vec::new());
+    let (mut change, mut indices, mut deletions) = (Change::default(), Vec::new(), Vec::new());
     for (index, object) in objects.iter().enumerate() {
         match (build_checked_path(bucket, &object.key, object.version_id.as_deref()), build_condition(object)) {
             (Ok(path), condition) if condition.is_empty() => {
-                let group = groups.pop_if(|(change, _)| change.count_bytes() < TARGET_ENTRY_BYTES);
-                let (mut change, mut indices) = group.unwrap_or_default();
-                change.remove_entry(&path, compute_next_time(None));
+                change.remove_entry(&path);
                 indices.push(index);
-                groups.push((change, indices));
             }
             (path, condition) => {
                 deletions.push((path.map(|path| Deletion::Conditional { path, condition }), vec![index]))
             }
         }
     }
-    deletions.extend(groups.into_iter().map(|(change, indices)| (Ok(begin_deletion(catalog, change)), indices)));
+    deletions.extend((!indices.is_empty()).then(|| (Ok(begin_deletion(catalog, change)), indices)));
     Ok(deletions)
 }
 
@@ -121,7 +115,7 @@ impl Session<'_> {
     async fn build_bucket_change(&self, bucket: &str) -> Change {
         let mut change = Change::default();
         if self.find_bucket_setting(bucket).await.is_none_or(|setting| !setting.is_enabled) {
-            change.set_bucket(bucket, true, compute_next_time(None));
+            change.set_bucket(bucket, true);
         }
         change
     }

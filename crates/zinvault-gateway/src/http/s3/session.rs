@@ -203,9 +203,9 @@ impl Session<'_> {
         may_preempt: bool,
         check_entry: impl Fn(Option<&Entry>) -> S3Result,
     ) -> S3Result<PendingWrite> {
-        let earlier_writes = self.catalog.wait_for_writes(path, may_preempt).await;
+        let write_id = self.catalog.wait_for_writes(path, may_preempt).await;
         let guard = Some(self.guard_path(path, check_entry).await?);
-        Ok(self.catalog.begin_write_after(Write { guard, ..write }, &earlier_writes).await)
+        Ok(self.catalog.begin_write_as(write_id, Write { guard, ..write }))
     }
 
     /// Returns the guard of a write to `path`, if `check_entry` accepts its current object.
@@ -213,12 +213,12 @@ impl Session<'_> {
     /// A view that lags can only make the guard fail. A refusal needs one with every acknowledged change.
     pub async fn guard_path(&self, path: &[u8], check_entry: impl Fn(Option<&Entry>) -> S3Result) -> S3Result<Guard> {
         let mut view = self.catalog.get_recent_view().await.with_manifest_terms();
-        let (mut entry, mut guard) = view.find_guarded_entry(path).await;
+        let mut entry = view.find_entry(path).await;
         if check_entry(entry.as_ref().filter(|entry| is_live(entry))).is_err() {
             view = Box::pin(self.catalog.fetch_view()).await.map_err(to_s3_error)?.with_manifest_terms();
-            (entry, guard) = view.find_guarded_entry(path).await;
+            entry = view.find_entry(path).await;
         }
         view.check_complete().map_err(to_s3_error)?;
-        check_entry(entry.filter(is_live).as_ref()).map(|()| guard)
+        check_entry(entry.filter(is_live).as_ref()).map(|()| view.get_guard())
     }
 }

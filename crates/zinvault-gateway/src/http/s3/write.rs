@@ -3,7 +3,7 @@
 use axum::http::HeaderMap;
 use s3s::dto::*;
 use s3s::{S3Request, S3Response, S3Result, s3_error};
-use zinvault_catalog::{Attributes, Change, Condition, Entry, Naming, Origin, PendingWrite, Write, compute_next_time};
+use zinvault_catalog::{Attributes, Change, Condition, Entry, Naming, Origin, PendingWrite, Write};
 use zinvault_client::time::get_current_time_ms;
 use zinvault_ledger::deal::DealEntry;
 
@@ -204,8 +204,7 @@ impl<'a> Session<'a> {
         }
         let expiry = self.backend.services.renewal.ensure_most_of_term(self.account_id(), &source).await;
         let source = Entry { expires_at_ms: Some(expiry.map_err(to_s3_error)?), ..source };
-        let (entry, mut change) =
-            (Entry { path, attributes, modified_at_ms: compute_next_time(None), ..source }, Change::default());
+        let (entry, mut change) = (Entry { path, attributes, ..source }, Change::default());
         change.set_entry(&entry);
         Ok((entry, change))
     }
@@ -217,15 +216,14 @@ impl<'a> Session<'a> {
         path: &[u8],
         condition: &Condition,
     ) -> S3Result<Entry> {
-        let earlier_writes = self.catalog.wait_for_writes(path, false).await;
+        let write_id = self.catalog.wait_for_writes(path, false).await;
         loop {
             self.view = self.catalog.fetch_view().await.map_err(to_s3_error)?.with_manifest_terms();
-            // The guard is read first, because a refresh can add changes to the view.
-            let (old_entry, guard) = self.view.find_guarded_entry(path).await;
+            let (old_entry, guard) = (self.view.find_entry(path).await, self.view.get_guard());
             let (entry, change) = self.build_copy(request, path.to_vec()).await?;
             check_condition(condition, old_entry.as_ref())?;
             let write = Write { guard: Some(guard), ..change.into() };
-            let pending = self.catalog.begin_write_after(write, &earlier_writes).await;
+            let pending = self.catalog.begin_write_as(write_id, write);
             if self.catalog.apply_write(&pending, None).await.map_err(to_s3_error)? {
                 return Ok(entry);
             }

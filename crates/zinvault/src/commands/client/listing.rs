@@ -10,8 +10,8 @@ use zinvault_archive::{Archive, ArchiveError, ArchivePath};
 use zinvault_catalog::{
     Catalog, CatalogClient, ManifestEntry, PathVersion, Revision, View, encode_manifest, get_real_time, is_at_or_below,
 };
+use zinvault_client::UploadRequest;
 use zinvault_client::time::{format_timestamp, get_current_time_ms};
-use zinvault_client::{ClientError, UploadRequest};
 use zinvault_ledger::ids::FileId;
 
 use super::report::{Reporter, describe_path, format_path, merge_fields};
@@ -86,7 +86,7 @@ fn to_path(bytes: &[u8]) -> &Path {
 pub struct ListArguments {
     #[command(flatten)]
     selection: SelectionArguments,
-    /// List the catalog's states, newest first, instead of its files.
+    /// List the catalog's states after each `put` of a directory, newest first, instead of its files.
     #[arg(long, conflicts_with_all = ["versions", "path", "as_of"])]
     manifests: bool,
     /// List every version of each path with its deals, and every deletion.
@@ -99,7 +99,7 @@ pub async fn list_files(arguments: ListArguments, output: Output) -> Result<()> 
     let operation = selection.run_with_view(async |archive, view| {
         let path = selection.get_path();
         let has_entries = match (manifests, versions) {
-            (true, _) => return print_revisions(&*archive.catalog()?, view.revision_id(), output).await,
+            (true, _) => return print_revisions(&*archive.catalog()?, &view, output).await,
             (_, true) => print_versions(&view, path, output).await?,
             // A published manifest may list the deals of another account.
             _ if selection.manifest.is_some() => print_entries(&view, path, output).await?,
@@ -126,6 +126,7 @@ async fn print_versions(view: &View, path: &[u8], output: Output) -> Result<bool
     let (rules, mut files, mut rows) = (view.read_renewal_rules().await, view.list_files(), Vec::new());
     while let Some(mut file) = files.read_file().await {
         let (is_renewed, mut versions) = (rules.is_renewed(&file), std::mem::take(&mut file.history));
+        versions.append(&mut file.rejected_versions);
         if versions.is_empty() && file.get_latest_deal().is_some() {
             versions.push(PathVersion { path: Vec::new(), modified_at_ms: 0 });
         }
@@ -172,21 +173,11 @@ async fn print_versions(view: &View, path: &[u8], output: Output) -> Result<bool
     Ok(!rows.is_empty())
 }
 
-async fn print_revisions(catalog: &Catalog, newest_id: Option<FileId>, output: Output) -> Result<()> {
-    let mut next_id = newest_id;
-    while let Some(revision_id) = next_id {
-        let Revision { previous_id, root_names, changed_path_count, .. } =
-            match catalog.read_revision(revision_id).await {
-                Err(error @ (ClientError::NotFound { .. } | ClientError::Catalog(_))) if next_id != newest_id => {
-                    tracing::warn!("the older states have expired or precede a key rotation: {error}");
-                    break;
-                }
-                result => result?,
-            };
+async fn print_revisions(catalog: &Catalog, view: &View, output: Output) -> Result<()> {
+    for Revision { file_id: revision_id, root_names, changed_path_count, .. } in catalog.list_revisions(view).await? {
         let roots: Vec<_> = root_names.iter().map(|name| format_path(to_path(name))).collect();
         let fields = json!({"manifest_id": revision_id, "file_count": changed_path_count, "roots": roots});
         output.print_result(&fields, format!("{revision_id} {changed_path_count:>9} files  {}", roots.join(", ")))?;
-        next_id = previous_id;
     }
     Ok(())
 }

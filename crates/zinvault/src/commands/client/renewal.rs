@@ -10,7 +10,7 @@ use serde_json::json;
 use zinvault_archive::{
     Archive, ArchiveError, Expiries, OwnedFile, RenewalOptions, RenewalQuote, RenewedFile, StoredFile,
 };
-use zinvault_catalog::{Change, Draft, View};
+use zinvault_catalog::{Change, View};
 use zinvault_client::time::{format_timestamp, get_current_time_ms};
 use zinvault_ledger::ids::FileId;
 
@@ -146,15 +146,12 @@ impl RenewArguments {
         for path in paths {
             archive.add_renewal_rule(view, &mut change, path.as_os_str().as_bytes(), is_renewed).await?;
         }
-        let draft = Draft::default();
-        draft.add_change(change.clone());
-        let price = archive.catalog()?.quote_draft(draft).await?;
+        let price = archive.catalog()?.quote_write(&change.clone().into(), false)?;
         if self.payment.dry_run {
             return Ok(Some(RenewalQuote { file_count: 0, price, manifest_price: price }));
         }
-        // An applied change stays in the outbox after a failure, and a later command would publish it.
         archive.check_balance(price, "no rule was changed").await?;
-        archive.catalog()?.apply_change(change).await?;
+        archive.catalog()?.queue_change(change);
         archive.publish_catalog(self.payment.get_timeout(&archive.client)).await?;
         for path in paths {
             let text = format!("{} {} be renewed", format_path(path), if is_renewed { "will" } else { "will not" });

@@ -97,11 +97,11 @@ fn conditional_write_that_loses_a_race_costs_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the file of a failed conditional write is renewed")]
+
 fn stopped_path_covers_the_file_of_a_failed_conditional_write() {
     let (devnet, file_id) = race_conditional_writes();
     run_as_first_client(&devnet, "renew --stop deeds");
     let rows = run_as_first_client(&devnet, "ls --versions");
     let row = rows.iter().find(|row| row["file_id"] == file_id).unwrap();
-    assert_eq!(row["renew"], false, "known issue: the file of a failed conditional write is renewed");
+    assert_eq!(row["renew"], false);
 }

@@ -8,8 +8,8 @@ use serde_json::Value;
 
 use crate::harness::{Devnet, generate_content, list_files, parse_success, run_command};
 
-/// The size of the catalog entry that confirms all paths of the directory `tree`.
-const CONFIRMATION_ENTRY_BYTES: u64 = 135;
+/// A catalog entry that keeps the 37 paths of the directory `tree` has this size, or 30 bytes less if `tree` is marked.
+const MAX_KEEPING_ENTRY_BYTES: u64 = 88 + 37 * 21 + 30;
 
 pub struct Office {
     tree: PathBuf,
@@ -88,14 +88,14 @@ impl Office {
             &run_command(&[&"put", tree, &"--dry-run", &"--receipt-dir", &receipt_directory, &"--config", config])[0];
         assert!(quote["new_file_count"] == 0 && quote["price"] == quote["manifest_price"], "{quote}");
         let parameters = zinvault_client::read_genesis(genesis).unwrap().parameters;
-        let entry_price = parameters.compute_entry_price(CONFIRMATION_ENTRY_BYTES, false);
-        assert_eq!(quote["price"], entry_price, "{quote}");
+        let entry_price = quote["price"].as_u64().unwrap();
+        assert!(entry_price <= parameters.compute_entry_price(MAX_KEEPING_ENTRY_BYTES, false), "{quote}");
         let list_versions = || run_command(&[&"ls", &"--versions", &"--config", config]);
         let old_versions = list_versions();
         run_command(&[&"put", tree, &"--receipt-dir", &receipt_directory, &"--config", config]);
         assert_eq!(list_versions(), old_versions, "storing the same tree again changes no version");
         let balance = self.balance.as_u64().unwrap() - entry_price;
-        assert_eq!(get_balance(), balance, "storing the same tree again costs only its confirmation");
+        assert_eq!(get_balance(), balance, "storing the same tree again costs only one entry");
         std::fs::write(tree.join("new"), "stored after the upgrade").unwrap();
         run_command(&[&"put", tree, &"--receipt-dir", &devnet.get_path("receipts"), &"--config", config]);
         assert!(get_balance().as_u64() < Some(balance));

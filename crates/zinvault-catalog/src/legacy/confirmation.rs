@@ -1,27 +1,21 @@
-//! Orders a `put` that skips unchanged paths after the earlier writes that are in no view yet.
-//!
-//! A *confirmation* states that a range of paths was stored again with its current content. It adds no version and
-//! changes no time, but a write that began before that `put` replaces none of those paths.
+//! A *confirmation* states that `put` has stored a range of paths again with their current content. No legacy write
+//! that began before that `put` replaces them.
 //!
 //! Its key is `K`, the length and the bytes of the common prefix of the range's bounds, and the rest of each bound.
 //! Every path in the range has that prefix, so a reader needs only the keys of a path's own prefixes.
 
-mod put_paths;
-
-use std::ops::Range;
-
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshDeserialize;
 use zinvault_ledger::codec;
 use zinvault_ledger::ids::Height;
 
-pub use put_paths::PutPaths;
+use crate::records::{NAME_SECTION, build_key, decode_value};
+use crate::tree::{Sources, split_time};
+use crate::{Entry, Origin, View};
 
-use super::records::{CONFIRMATION_SECTION, NAME_SECTION, build_key, decode_value};
-use super::tree::{Sources, split_time};
-use super::{Change, Entry, Origin, View, compute_next_time};
+pub(super) const CONFIRMATION_SECTION: u8 = b'K';
 
 /// The state at the start of a `put`.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(BorshDeserialize)]
 struct ObservedState {
     height: Height,
     start_time_ms: u64,
@@ -45,38 +39,23 @@ pub(crate) struct Confirmation {
     pub content_time_ms: u64,
 }
 
-/// `put` never skips an upload of a gateway or the library, so a range need not exclude it.
-fn can_be_confirmed(entry: &Entry) -> bool {
-    entry.attributes.origin != Origin::Upload
-}
-
 fn build_key_prefix(path_prefix: &[u8]) -> Vec<u8> {
     [&[CONFIRMATION_SECTION][..], &(path_prefix.len() as u32).to_be_bytes(), path_prefix].concat()
 }
 
-fn build_range_key(Range { start, end }: Range<&[u8]>) -> Vec<u8> {
-    let prefix_length = start.iter().zip(end).take_while(|(left, right)| left == right).count();
-    let bounds = codec::encode(&(&start[prefix_length..], &end[prefix_length..]));
-    [build_key_prefix(&start[..prefix_length]), bounds].concat()
-}
-
-impl Change {
-    fn add_confirmation(&mut self, range: Range<&[u8]>, state: ObservedState) {
-        self.add_record(build_range_key(range), compute_next_time(None), 0, &state);
-    }
-}
-
 impl View {
-    /// Returns whether some `put` has stored a directory as `name`, and had a local file for each path below it.
-    pub async fn has_directory_confirmation(&self, name: &[u8]) -> bool {
-        let [start, end] = [b'/', b'/' + 1].map(|byte| [name, &[byte]].concat());
-        self.sources.get_value(build_range_key(&start[..]..&end[..])).await.is_some()
+    /// Returns whether one confirmation covers all paths below `name`.
+    pub(crate) async fn has_directory_confirmation(&self, name: &[u8]) -> bool {
+        self.sources
+            .get_value([build_key_prefix(name), codec::encode(&(&b"/"[..], &b"0"[..]))].concat())
+            .await
+            .is_some()
     }
 }
 
 pub(crate) async fn find_confirmation(sources: &Sources, path: &[u8]) -> Option<Confirmation> {
-    let entry =
-        Entry::decode(path, &sources.get_value(build_key(NAME_SECTION, path)).await?).filter(can_be_confirmed)?;
+    let entry = Entry::decode(path, &sources.get_value(build_key(NAME_SECTION, path)).await?)
+        .filter(|entry| entry.attributes.origin != Origin::Upload)?;
     let (mut cursor, mut latest) = (sources.open_cursor(vec![CONFIRMATION_SECTION]), None);
     for prefix_length in 0..=path.len() {
         let (key_prefix, suffix) = (build_key_prefix(&path[..prefix_length]), &path[prefix_length..]);

@@ -1,27 +1,22 @@
-//! Orders the concurrent writes of a path by the blocks that recorded them.
-//!
-//! The log has the order of saving, and a large file can be saved long after its writer has ended. Its entry must not
-//! replace a write that was recorded later. Both were pending at once, so either order is linearizable.
+//! Orders the concurrent legacy writes of a path by the blocks that recorded them, instead of the order of saving.
 //!
 //! | key | value |
 //! | --- | --- |
 //! | `O` 0, block time | the time of the commit in that block |
 //! | `O` 0, block time + 1, time | the time of an entry with confirmations, which also follows the entries of its block |
 //! | `O` 1, path | the height, start time, series and time of the path's last recorded write |
-//!
-//! These records are kept only if the account has an unsaved entry.
 
 use std::collections::HashMap;
 
 use zinvault_ledger::deal::DealEntry;
 
-use super::{LogEntry, SeriesId};
+use super::confirmation::{CONFIRMATION_SECTION, find_confirmation};
+use super::entry::{LogEntry, SeriesId};
 use crate::Change;
-use crate::confirmation::find_confirmation;
-use crate::records::{CONFIRMATION_SECTION, NAME_SECTION, build_key, decode_value};
+use crate::records::{NAME_SECTION, build_key, decode_value};
 use crate::tree::{Sources, split_time};
 
-pub const ORDER_SECTION: u8 = b'O';
+const ORDER_SECTION: u8 = b'O';
 const COMMIT_TAG: u8 = 0;
 const PATH_TAG: u8 = 1;
 
@@ -55,16 +50,14 @@ impl LogEntry {
             change.add_record(build_order_key(COMMIT_TAG, &name), time_ms, 0, &());
         }
         let Some(start_time) = write.get_start_time().map(u64::to_be_bytes) else { return later_times };
-        let runs = sources.runs.iter().filter(|run| run.order.max_height >= leaf.height).copied().collect();
-        let (recent_sources, mut commit_times) = (Sources { runs, ..sources.clone() }, Vec::new());
-        let mut commits = recent_sources.open_cursor(build_order_key(COMMIT_TAG, &[]));
+        let (mut commits, mut commit_times) = (sources.open_cursor(build_order_key(COMMIT_TAG, &[])), Vec::new());
         commits.skip_to_key(build_order_key(COMMIT_TAG, &(leaf.recorded_at_ms + 1).to_be_bytes()));
         while let Some((_, value)) = commits.read_record().await {
             commit_times.push(split_time(&value).0);
         }
         for path in Vec::from_iter(write.list_paths()) {
             let key = build_order_key(PATH_TAG, path);
-            if let Some(value) = recent_sources.get_value(key.clone()).await
+            if let Some(value) = sources.get_value(key.clone()).await
                 && let Some((rank, (other_start_time, series_id, other_time_ms))) = decode_value::<PathOrder>(&value)
                 && (rank.time_ms, other_start_time) > (leaf.height, start_time)
                 && series_id != stamp.series_id

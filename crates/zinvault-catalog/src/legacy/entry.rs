@@ -1,40 +1,26 @@
-//! A write: the content of one catalog entry, and the rule by which every reader turns it into records.
-
-pub(crate) mod order;
-pub(crate) mod outcome;
+//! The log entry of earlier releases, and the rule that turns it into records.
+//!
+//! | key | value |
+//! | --- | --- |
+//! | `W` series | the counter of the series' last write, and its time if it was applied |
+//! | `W` series, counter | nothing; that write has succeeded |
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use zinvault_ledger::catalog_log::{EntryLeaves, LogPosition};
+use zinvault_ledger::codec;
 use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::Height;
 
 use super::confirmation::{Confirmation, find_confirmation};
-use super::records::{
-    DELETION_SECTION, FILE_SECTION, NAME_SECTION, NONCE_LENGTH, WRITE_SECTION, build_key, decode_value,
-};
-use super::tree::{PROVISIONAL_TIME_FLAG, Sources, replace_time, split_time};
-use super::{Attributes, Change, Entry, ListedFile};
+use crate::records::{FILE_SECTION, KeyHash, NAME_SECTION, build_key, decode_value, get_record_path, hash_record_key};
+use crate::tree::{Sources, UNASSIGNED_TIME, replace_time, split_time};
+use crate::{Change, Entry, Naming, View, WriteId};
 
-/// The directory of the uploads that have no name. Each is named by its file id.
-const UNNAMED_DIRECTORY: &str = "unnamed";
-
-/// The name of an upload.
-#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
-pub struct Naming {
-    /// `None` lists a new deal as `unnamed/FILE_ID`.
-    pub path: Option<Vec<u8>>,
-    pub attributes: Attributes,
-}
-
-impl Naming {
-    pub(crate) fn into_entry(self, deal: &DealEntry, time_ms: u64) -> Entry {
-        let path = self.path.unwrap_or_else(|| format!("{UNNAMED_DIRECTORY}/{}", deal.file_id).into());
-        Entry::new(path, deal, self.attributes, time_ms)
-    }
-}
+const WRITE_SECTION: u8 = b'W';
 
 /// Makes a write a compare-and-swap: it applies only if `path` has not changed since the writer read it.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
-pub struct Guard {
+pub(crate) struct Guard {
     pub(crate) path: Vec<u8>,
     pub(crate) time_ms: u64,
 }
@@ -42,8 +28,7 @@ pub struct Guard {
 /// Names the overlapping writes of one process to one path.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct SeriesId {
-    /// A block that was final before the first of them, so that runs of older entries need no search. It is 0 if
-    /// the network had no catalog logs, because the runs of that time have no heights.
+    /// A block that was final before the first of them.
     pub height: Height,
     pub nonce: u64,
 }
@@ -53,13 +38,12 @@ impl SeriesId {
         build_key(WRITE_SECTION, &[self.height.to_be_bytes(), self.nonce.to_be_bytes()].concat())
     }
 
-    /// Finds the highest counter among the series' writes in `sources`, with that write's time if it was applied.
-    pub async fn find_last_write(self, sources: &Sources) -> Option<(u32, Option<u64>)> {
-        let runs = sources.runs.iter().filter(|run| self.height == 0 || run.order.max_height > self.height);
-        self.search_all_runs(&Sources { runs: runs.copied().collect(), ..sources.clone() }).await
+    fn to_success_key(self, counter: u32) -> Vec<u8> {
+        [&self.to_key()[..], &counter.to_be_bytes()].concat()
     }
 
-    pub async fn search_all_runs(self, sources: &Sources) -> Option<(u32, Option<u64>)> {
+    /// Finds the highest counter among the series' writes in `sources`, with that write's time if it was applied.
+    pub async fn find_last_write(self, sources: &Sources) -> Option<(u32, Option<u64>)> {
         let value = sources.get_value(self.to_key()).await?;
         decode_value(&value).map(|(rank, time_ms)| (rank.time_ms as u32, time_ms))
     }
@@ -74,10 +58,8 @@ pub(crate) struct Stamp {
     pub superseded_ids: Vec<SeriesId>,
 }
 
-/// Changes that take effect together, at one position of the account's log.
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
-pub struct Write {
-    /// The name of the file that goes with the write. Without one, only its deal is listed.
+pub(crate) struct Write {
     pub naming: Option<Naming>,
     pub change: Change,
     pub guard: Option<Guard>,
@@ -86,48 +68,15 @@ pub struct Write {
     pub accepted_at_ms: Option<u64>,
 }
 
-impl From<Naming> for Write {
-    fn from(naming: Naming) -> Self {
-        Self { naming: Some(naming), ..Self::default() }
-    }
-}
-
-impl From<Change> for Write {
-    fn from(change: Change) -> Self {
-        Self { change, ..Self::default() }
-    }
-}
-
-/// Returns the path in the `key` of a name, a deletion or a version.
-fn get_record_path(key: &[u8]) -> Option<&[u8]> {
-    match *key.first()? {
-        NAME_SECTION => key.get(1..),
-        DELETION_SECTION => key.get(1 + NONCE_LENGTH..),
-        FILE_SECTION => ListedFile::split_key(key)?.1.get(1 + NONCE_LENGTH..),
-        _ => None,
-    }
-}
-
 impl Write {
-    pub(crate) fn is_unconditional_on_a_path(&self) -> bool {
-        self.guard.is_none() && self.list_paths().next().is_some()
-    }
-
-    /// Records `time_ms` as the start of a new, unconditional write to some path.
-    pub(crate) fn set_start_time(&mut self, time_ms: u64) {
-        if self.is_unconditional_on_a_path() {
-            self.accepted_at_ms.get_or_insert(time_ms | PROVISIONAL_TIME_FLAG);
-        }
-    }
-
     /// Returns when the write began, if it is ordered by its block: it is not resumed, and no guard makes it fail.
     pub(crate) fn get_start_time(&self) -> Option<u64> {
-        self.accepted_at_ms?.checked_sub(PROVISIONAL_TIME_FLAG)
+        self.accepted_at_ms?.checked_sub(UNASSIGNED_TIME)
     }
 
     /// Returns the time after which a resumed write replaces no change.
     pub(crate) fn get_time_limit(&self) -> Option<u64> {
-        self.accepted_at_ms.filter(|&time_ms| time_ms < PROVISIONAL_TIME_FLAG)
+        self.accepted_at_ms.filter(|&time_ms| time_ms < UNASSIGNED_TIME)
     }
 
     /// Lists the paths that it sets or deletes.
@@ -137,21 +86,31 @@ impl Write {
     }
 }
 
-/// A write with its identity. It can be stored, and resumed by another process.
+/// A write in the spool or the log entry of an earlier release.
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct StampedWrite {
     pub(crate) stamp: Stamp,
-    pub write: Write,
+    pub(crate) write: Write,
 }
 
 impl StampedWrite {
+    /// Converts a spool record of protocol version 2.
+    pub fn from_naming(naming: Naming, accepted_at_ms: u64) -> Self {
+        let stamp = Stamp { series_id: SeriesId { height: 0, nonce: rand::random() }, ..Stamp::default() };
+        Self { stamp, write: Write { naming: Some(naming), accepted_at_ms: Some(accepted_at_ms), ..Write::default() } }
+    }
+
+    pub(super) fn get_id(&self) -> WriteId {
+        borsh::from_slice(&codec::encode(&(self.stamp.series_id, self.stamp.counter))[1..]).expect("both have 20 bytes")
+    }
+
     /// Computes the time of the write at a position of `position_time_ms`. A resumed write keeps the time of its
     /// acceptance, but follows the writes that it supersedes.
     async fn compute_time(&self, sources: &Sources, position_time_ms: u64) -> u64 {
         let Some(mut time_ms) = self.write.get_time_limit() else { return position_time_ms };
         for series_id in [&[self.stamp.series_id][..], &self.stamp.superseded_ids].concat() {
-            if let Some((_, Some(last_time_ms))) = series_id.search_all_runs(sources).await {
-                time_ms = time_ms.max((last_time_ms & !PROVISIONAL_TIME_FLAG) + 1);
+            if let Some((_, Some(last_time_ms))) = series_id.find_last_write(sources).await {
+                time_ms = time_ms.max((last_time_ms & !UNASSIGNED_TIME) + 1);
             }
         }
         time_ms.min(position_time_ms)
@@ -180,28 +139,28 @@ pub(crate) struct LogEntry {
 }
 
 impl LogEntry {
-    /// Returns the records of the entry at a position of `time_ms`. `sources` has everything before that position.
-    pub async fn evaluate_at(&self, sources: &Sources, time_ms: u64) -> Change {
-        self.evaluate_with_leaf(sources, time_ms, None).await
+    /// Describes the entry for the replay: it has changed the keys in `change`, which is its result.
+    pub fn convert_result(&self, change: &Change) -> (crate::LogEntry, Vec<KeyHash>) {
+        let keys =
+            change.0.iter().filter(|(key, _)| key[0] != FILE_SECTION).filter_map(|(key, _)| hash_record_key(key));
+        let mut entry = crate::LogEntry::new(self.stamped.get_id(), Default::default());
+        entry.if_version = LogPosition::MAX;
+        (entry, std::collections::BTreeSet::from_iter(keys).into_iter().collect())
     }
 
-    /// Like [`LogEntry::evaluate_at`]. An entry in the log has a `leaf`, which orders it among concurrent writes.
-    pub async fn evaluate_with_leaf(&self, sources: &Sources, time_ms: u64, leaf: Option<&DealEntry>) -> Change {
+    /// Returns the records of the entry at a position of `time_ms`. `sources` has everything before that position.
+    pub async fn build_records(&self, sources: &Sources, time_ms: u64, leaves: &EntryLeaves) -> Change {
         let StampedWrite { stamp: Stamp { series_id, counter, superseded_ids }, write } = &self.stamped;
         let (time_ms, mut change) = (self.stamped.compute_time(sources, time_ms).await, Change::default());
-        self.deal.iter().for_each(|deal| change.add_deal(deal));
-        let entry = write.naming.clone().zip(self.deal).map(|(naming, deal)| naming.into_entry(&deal, time_ms));
-        let last_write = match write.get_time_limit() {
-            // Its first process may have committed it before the network had catalog logs.
-            Some(_) => series_id.search_all_runs(sources).await,
-            None => series_id.find_last_write(sources).await,
-        };
+        let deal = leaves.file.or(self.deal).inspect(|deal| change.add_deal(deal));
+        let entry = write.naming.clone().zip(deal).map(|(naming, deal)| naming.into_entry(&deal, time_ms));
+        let last_write = series_id.find_last_write(sources).await;
         if let Some((last_counter, last_time_ms)) = last_write
             && last_counter >= *counter
         {
             // A superseded write counts as the version just before the one that superseded it.
             if let Some(version_time_ms) = last_time_ms.filter(|_| last_counter > *counter).map(|time_ms| time_ms - 1) {
-                change.add_success(*series_id, *counter);
+                change.add_record(series_id.to_success_key(*counter), 0, 0, &());
                 entry
                     .iter()
                     .for_each(|it| change.add_version(it.digest.file_id, it.digest.size, &it.path, version_time_ms));
@@ -219,15 +178,12 @@ impl LogEntry {
         {
             if entry.zip(Entry::decode(&guard.path, &value)).is_some_and(|(own, current)| own.digest == current.digest)
             {
-                change.add_success(*series_id, *counter);
+                change.add_record(series_id.to_success_key(*counter), 0, 0, &());
             }
             change.add_record(series_id.to_key(), (*counter).into(), 0, &None::<u64>);
             return change;
         }
-        let mut later_times = match leaf {
-            Some(leaf) => self.find_later_changes(sources, leaf, time_ms, &mut change).await,
-            None => Default::default(),
-        };
+        let mut later_times = self.find_later_changes(sources, &leaves.entry, time_ms, &mut change).await;
         for path in Vec::from_iter(write.list_paths().filter(|_| write.get_time_limit().is_some())) {
             if let Some(confirmation) = Box::pin(self.stamped.find_later_confirmation(sources, path, time_ms)).await {
                 later_times.insert(path, confirmation.content_time_ms.min(time_ms + 1));
@@ -235,7 +191,7 @@ impl LogEntry {
         }
         let get_path_time = |path: &[u8]| later_times.get(path).map_or(time_ms, |later_time_ms| later_time_ms - 1);
         if let Some(entry) = entry {
-            change.set_entry(&Entry { modified_at_ms: get_path_time(&entry.path), ..entry });
+            change.repeat_entry(&Entry { modified_at_ms: get_path_time(&entry.path), ..entry });
         }
         for (key, value) in &write.change.0 {
             let time_ms = get_record_path(key).map_or(time_ms, get_path_time);
@@ -243,11 +199,27 @@ impl LogEntry {
         }
         let time_ms = write.list_paths().map(get_path_time).max().unwrap_or(time_ms);
         change.add_record(series_id.to_key(), (*counter).into(), 0, &Some(time_ms));
-        change.keep_last_success(*series_id, last_write);
+        keep_last_success(&mut change, *series_id, last_write);
         for id in superseded_ids {
-            change.keep_last_success(*id, id.find_last_write(sources).await);
+            keep_last_success(&mut change, *id, id.find_last_write(sources).await);
             change.add_record(id.to_key(), u32::MAX.into(), 0, &Some(time_ms));
         }
         change
+    }
+}
+
+/// Keeps the result of `last_write`, whose series' record is being replaced.
+fn keep_last_success(change: &mut Change, series_id: SeriesId, last_write: Option<(u32, Option<u64>)>) {
+    if let Some((counter, Some(_))) = last_write.filter(|it| it.0 != u32::MAX) {
+        change.add_record(series_id.to_success_key(counter), 0, 0, &());
+    }
+}
+
+impl View {
+    pub(crate) async fn has_legacy_success(&self, write_id: WriteId) -> bool {
+        let (series_id, counter) =
+            borsh::from_slice::<(SeriesId, u32)>(&write_id.to_bytes()).expect("both have 20 bytes");
+        matches!(series_id.find_last_write(&self.sources).await, Some((last_counter, Some(_))) if last_counter == counter)
+            || self.sources.get_value(series_id.to_success_key(counter)).await.is_some()
     }
 }
