@@ -130,6 +130,7 @@ impl Gateway {
         tokio::select! {
             _ = futures::future::join(http_api, OptionFuture::from(s3_api)) => {}
             () = self.services.activity.follow_blocks(&self.services.client) => {}
+            () = zinvault_http::release_memory_periodically() => {}
             () = shutdown => {}
         }
         self.services.uploads.stop_tasks();

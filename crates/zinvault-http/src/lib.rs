@@ -23,7 +23,7 @@ pub use accept::{HttpServer, bind_listener, tune_sender};
 pub use blocking::run_blocking;
 pub use body::{convert_body_error, discard_body, read_body};
 pub use integrity::check_body_fields;
-pub use memory::release_memory_periodically;
+pub use memory::{limit_arenas, release_memory_periodically};
 pub use metering::MeteredSocket;
 
 /// A response body in the ledger's versioned encoding.

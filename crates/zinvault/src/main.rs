@@ -24,6 +24,9 @@ fn main() -> ExitCode {
     let arguments = Arguments::parse();
     let output = Output::new(arguments.json);
     let is_server = matches!(arguments.command, Command::Node(_) | Command::Gateway(_));
+    if is_server {
+        zinvault_http::limit_arenas();
+    }
     // Without a thread for the queue, logs are written directly.
     let log_writer = is_server.then(|| LogWriter::start(std::io::stderr()).ok()).flatten();
     process::initialize_logging(arguments.json, log_writer.as_ref().map(LogWriter::clone_queue));
