@@ -33,6 +33,8 @@ const MAX_FAILURE_COUNT: usize = 3;
 const MAX_WAIT_COUNT: u32 = 2;
 /// A connection to a spare target is used again after this time, which is below the client's idle timeout.
 const CONNECTION_REFRESH_MS: u64 = 60_000;
+/// A larger file always gets the same order of volumes, so that a later pass finds the bytes of an interrupted one.
+const MAX_BALANCED_SIZE: u64 = 128 << 20;
 
 /// An operator that is sent an upload.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -92,6 +94,8 @@ struct TargetRecord {
     asking_end_ms: u64,
     /// Keeps this sender alone below the entry holder's limit.
     rate_limiter: VolumeRateLimiter,
+    /// Spreads migrations and bulk files over the volumes, but makes none of them wait.
+    bulk_limiter: VolumeRateLimiter,
     /// Until then a connection to the operator is probably open.
     connection_end_ms: u64,
 }
@@ -152,7 +156,9 @@ impl Router {
             (record.has_new_attempt, record.connection_end_ms) = (true, now_ms.saturating_add(CONNECTION_REFRESH_MS));
             if record.refusal_scope.is_some() {
                 record.pause_end_ms = now_ms.saturating_add(PROBE_INTERVAL_MS);
-            } else if target.volume_id.is_some() && !parameters.is_bulk_file(deal.size) && !attempts.is_migrated {
+            } else if attempts.is_migrated || parameters.is_bulk_file(deal.size) {
+                record.bulk_limiter.add_excess_file(now_ms, deal.size.min(MAX_BALANCED_SIZE));
+            } else if target.volume_id.is_some() {
                 record.rate_limiter.add_file(now_ms, deal.size);
             }
         }
@@ -192,7 +198,7 @@ impl Router {
         let relay_hash = compute_hash((seed, failed_targets.len(), busy_targets.len(), wait_count));
         let relay_index = (relay_hash as usize).checked_rem(self.operator_ids.len()).unwrap_or(0);
         let is_bulk = *is_migrated || parameters.is_bulk_file(deal.size);
-        let mut volumes = self.rank_volumes(deal, is_bulk, *was_stalled);
+        let mut volumes = self.rank_volumes(now_ms, deal, is_bulk, *was_stalled);
         let has_lost_upload = |target: &Target| now_ms < self.get_record(target).loss_end_ms;
         let is_first_released = volumes.first().is_some_and(|&first| self.is_released(now_ms, &first.into()));
         volumes.retain(|&volume| !self.is_released(now_ms, &volume.into()));
@@ -325,7 +331,8 @@ impl Router {
     /// Orders the volumes of one class: the active ones, the spare ones in groups that double in size, and the rest.
     ///
     /// Within a group the order is that of a rendezvous hash, so an account keeps its volume while others come and go.
-    fn rank_volumes(&self, deal: &Deal, is_bulk: bool, was_stalled: bool) -> Vec<&UploadVolume> {
+    /// Bulk volumes that this sender keeps busy come after all others but the skipped ones, the least busy first.
+    fn rank_volumes(&self, now_ms: u64, deal: &Deal, is_bulk: bool, was_stalled: bool) -> Vec<&UploadVolume> {
         let key = if is_bulk { &deal.file_id.0 } else { &deal.account_id.0 };
         let (mut ranked, mut spare_index) = (Vec::new(), 0usize);
         for volume in self.volumes.iter().filter(|volume| volume.is_bulk == is_bulk) {
@@ -336,7 +343,10 @@ impl Router {
             };
             spare_index = spare_index.saturating_add(usize::from(volume.role == VolumeRole::Spare));
             let hash = (group.is_some() || !was_stalled).then(|| compute_hash((key, volume.volume_id)));
-            ranked.push(((group, hash), volume));
+            let is_balanced = is_bulk && deal.size <= MAX_BALANCED_SIZE;
+            let ready_ms =
+                is_balanced.then(|| self.get_record(&volume.into()).bulk_limiter.get_sender_ready_ms().max(now_ms));
+            ranked.push(((volume.role == VolumeRole::Skipped, ready_ms, group, hash), volume));
         }
         ranked.sort_by_key(|(rank, _)| *rank);
         ranked.into_iter().map(|(_, volume)| volume).collect()

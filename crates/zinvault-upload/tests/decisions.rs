@@ -438,3 +438,24 @@ fn node_that_invents_releases_directs_uploads_only_until_an_order_contradicts_it
     fixture.context.record_release(volume_id, 8);
     assert_eq!(fixture.run_next_upload(1), index);
 }
+
+#[test]
+fn burst_of_scans_spreads_evenly_over_the_active_and_then_the_spare_bulk_volumes() {
+    let mut fixture = Fixture::new(0);
+    let volumes = (0..8).map(|index| UploadVolume {
+        volume_id: index.into(),
+        entry_holder_id: OperatorId([index; 32]),
+        is_bulk: true,
+        role: if index < 4 { VolumeRole::Active } else { VolumeRole::Spare },
+    });
+    fixture.context.set_upload_order(UploadOrder { volumes: volumes.collect(), ..UploadOrder::default() });
+    let indices = [(); 16].map(|()| {
+        fixture.context.now_ms += 10;
+        fixture.run_next_upload(72_000_000)
+    });
+    for (indices, expected) in [(&indices[..4], 0..4), (&indices[4..8], 4..8), (&indices[8..], 0..8)] {
+        assert!(std::collections::BTreeSet::from_iter(indices.iter().copied()).into_iter().eq(expected), "{indices:?}");
+    }
+    fixture.context.now_ms += 10_000;
+    assert!(fixture.run_next_upload(72_000_000) < 4);
+}

@@ -120,6 +120,12 @@ impl VolumeRateLimiter {
         self.drained_us = self.drained_us.max(now_ms.saturating_mul(1_000)).saturating_add(duration_us);
     }
 
+    /// Like [`Self::add_file`], for a sender that may exceed the limit. Only its recent excess counts.
+    pub fn add_excess_file(&mut self, now_ms: u64, size: u64) {
+        self.drained_us = self.drained_us.min(now_ms.saturating_add(Self::BURST_MS).saturating_mul(1_000));
+        self.add_file(now_ms, size);
+    }
+
     /// Returns whether the files so far no longer limit any further one.
     pub fn is_idle(&self, now_ms: u64) -> bool {
         self.drained_us <= now_ms.saturating_mul(1_000)

@@ -20,6 +20,10 @@ use crate::context::Context;
 const LATE_INTERVAL_COUNT: u64 = 7;
 /// A standby gets these in addition, since it fetches the files first and spaces its records.
 const STANDBY_INTERVAL_COUNT: u64 = 5;
+/// A bulk volume gets these in addition, since its files yield to the others and its records are rare.
+const BULK_INTERVAL_COUNT: u64 = 5;
+/// For the same reasons, a late sealer's limit for its small files in bulk volumes is this many times as high.
+const MIGRATION_LIMIT_FACTOR: u64 = 2;
 /// A late sealer's limit is what it records in this many. Twice that wait halves the limit, so that old deals get ahead.
 const LIMIT_INTERVAL_COUNT: u64 = 10;
 /// Afterwards the limit grows with the square of the time, and has doubled after this many.
@@ -115,6 +119,8 @@ impl SealerLimits {
             let is_holder = volume.holder_ids().contains(&sealer_id);
             let limit_bytes =
                 load.limit_bytes.min(if is_holder { compute_window_bytes(tip, &sealer_id) } else { u64::MAX });
+            let has_long_queue = class == FileClass::Migrated && load.is_overloaded;
+            let limit_bytes = limit_bytes.saturating_mul(if has_long_queue { MIGRATION_LIMIT_FACTOR } else { 1 });
             let compute_percent = |unrecorded_bytes| {
                 load.estimate_used_bytes(volume.id, class, unrecorded_bytes)
                     .saturating_mul(100)
@@ -134,7 +140,9 @@ impl SealerLimits {
         let block_percent = deal_count
             .saturating_mul(100)
             .div_ceil(tip.parameters().max_block_deals.saturating_mul(LIMIT_INTERVAL_COUNT));
-        let admitted_percent = block_percent.max(if is_overloaded { admitted_percent } else { 0 });
+        // A migration can outrun a sealer before that is late.
+        let counts_admitted_bytes = is_overloaded || class == FileClass::Migrated;
+        let admitted_percent = block_percent.max(if counts_admitted_bytes { admitted_percent } else { 0 });
         let max_used_percent = block_percent.max(max_used_percent);
         let mut is_heavy = || {
             unrecorded.account_bytes > 0
@@ -219,7 +227,8 @@ fn measure_longest_wait(tip: &State, sealer_id: OperatorId) -> u64 {
             .next()
             .filter(|it| !tip.parameters().is_bulk_file(it.mean_file_bytes))?;
         let extra_count = if volume.holder_ids().contains(&sealer_id) { 0 } else { STANDBY_INTERVAL_COUNT };
-        count_waited_intervals(tip, oldest.append).checked_sub(extra_count)
+        let bulk_count = if tip.is_bulk_volume(volume.id) { BULK_INTERVAL_COUNT } else { 0 };
+        count_waited_intervals(tip, oldest.append).checked_sub(extra_count.saturating_add(bulk_count))
     };
     tip.list_waiting_volumes(sealer_id).filter_map(measure_wait).max().unwrap_or(0)
 }

@@ -47,7 +47,8 @@ use crate::holder_handle::HolderHandle;
 use crate::metrics::{Counter, Histogram};
 use crate::sealer::Sealer;
 
-/// The memory for small files between the start of their request and their acknowledgement. One account gets half.
+/// The memory for small files between the start of their request and their acknowledgement, in each class of volumes.
+/// One account gets half.
 const MAX_BUFFERED_BYTES: u64 = 128 << 20;
 /// Added to each small file's size, so that [`MAX_BUFFERED_BYTES`] also bounds their number.
 const REQUEST_OVERHEAD_BYTES: u64 = 8 << 10;
@@ -68,7 +69,8 @@ pub(crate) struct Ingest {
     holder: Arc<HolderHandle>,
     sealer: Arc<Sealer>,
     range_activity: RangeActivity,
-    buffer_quota: Arc<Quota>,
+    /// For the ordinary and for the bulk volumes, so that a migration leaves room for its account's filings.
+    buffer_quotas: [Arc<Quota>; 2],
     stream_quota: Arc<Quota>,
     connection_quota: Arc<Quota>,
     forwarding_permits: Arc<Semaphore>,
@@ -131,7 +133,7 @@ pub(crate) fn start(
         holder,
         sealer,
         range_activity: RangeActivity::default(),
-        buffer_quota: Quota::new("upload buffer bytes", MAX_BUFFERED_BYTES),
+        buffer_quotas: [MAX_BUFFERED_BYTES; 2].map(|limit| Quota::new("upload buffer bytes", limit)),
         stream_quota: Quota::new("transfers of large files", MAX_STREAMED_FILES),
         connection_quota: Quota::new("connections for segments", MAX_SEGMENT_REQUESTS),
         forwarding_permits: Arc::new(Semaphore::new(MAX_FORWARDED_BYTES)),

@@ -40,9 +40,10 @@ impl Upload {
         let deal_id = ingest.holder.call_ingest(|mut holder| holder.reserve_upload(&deal, volume_id))?;
         let _reservation = Reservation { holder: ingest.holder.clone(), deal_id };
         let buffered_bytes: u64 = list_inline_deals(deal, is_streamed).map(|inline| inline.size).sum();
-        let _buffer_permit =
-            ingest.buffer_quota.try_reserve(deal.account_id, buffered_bytes + REQUEST_OVERHEAD_BYTES)?;
         let view = ingest.context.require_synced()?;
+        let is_bulk_volume = volume_id.is_some_and(|volume_id| view.tip.state.is_bulk_volume(volume_id));
+        let quota = &ingest.buffer_quotas[usize::from(is_bulk_volume)];
+        let _buffer_permit = quota.try_reserve(deal.account_id, buffered_bytes + REQUEST_OVERHEAD_BYTES)?;
         let account_key = view.tip.state.get_account(&deal.account_id).map(|account| account.key).unwrap_or_default();
         if !account_key.verify(&deal.compute_digest(&ingest.context.network_id), &signed_deal.signature) {
             let message = format!("the deal is not signed by {account_key}, the key of account {}", deal.account_id);
