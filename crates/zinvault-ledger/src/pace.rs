@@ -124,7 +124,9 @@ impl State {
 
     /// Computes the timestamp from which the tickets' delays count, when the tip's witness has `witness_rank`.
     pub fn compute_lottery_start_ms(&self, witness_rank: u16) -> u64 {
-        let rank_delay_ms = self.pace().witness_timeout_ms.saturating_mul(witness_rank.into());
+        // With fast blocks, a higher rank may have signed without any timeout.
+        let rank_count = if self.rules().has_fast_blocks { 0 } else { witness_rank.into() };
+        let rank_delay_ms = self.pace().witness_timeout_ms.saturating_mul(rank_count);
         self.timestamp_ms().saturating_add(self.min_delay_ms()).saturating_add(rank_delay_ms)
     }
 

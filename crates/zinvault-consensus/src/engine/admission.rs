@@ -53,7 +53,8 @@ impl<B: Backend> Engine<B> {
     pub(super) fn compute_admission_ms(&self, pending: &PendingBlock) -> u64 {
         let parent = self.chain.tree.get(&pending.parent());
         let start_ms = parent.and_then(|parent| parent.extendable_since_ms).unwrap_or(pending.arrival_ms);
-        let rank_delay_ms = pending.witness.map_or(0, |witness| u64::from(witness.rank))
+        let absent_ranks = parent.map(|parent| parent.absent_ranks).unwrap_or_default();
+        let rank_delay_ms = pending.witness.map_or(0, |witness| absent_ranks.count_timeouts(witness.rank))
             * self.tip_node().state().pace().witness_timeout_ms;
         let timestamp_ms = self.chain.clock.to_monotonic_ms(pending.timestamp_ms());
         (start_ms + rank_delay_ms)

@@ -5,12 +5,13 @@ use std::sync::Arc;
 use zinvault_ledger::certificate::{BlockRef, Certificate};
 use zinvault_ledger::crypto::{Keyring, PublicKey, Signature, SignatureCheck, SigningDigest};
 use zinvault_ledger::header::Header;
-use zinvault_ledger::ids::{Height, NetworkId};
+use zinvault_ledger::ids::{Height, NetworkId, OperatorId};
 use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::voters::VoterSet;
 use zinvault_seal::Hash;
 
 use super::clock::Clock;
+use super::presence::WitnessPresence;
 use super::tree::BlockTree;
 use crate::backend::Backend;
 use crate::config::EngineConfig;
@@ -30,6 +31,7 @@ pub(super) struct Chain<B> {
     pub restarted_set_id: Option<u64>,
     pub clock: Clock,
     pub queue_delay: QueueDelay,
+    pub presence: WitnessPresence,
 }
 
 impl<B: Backend> Chain<B> {
@@ -133,6 +135,10 @@ impl<B: Backend> FinalityHost for Chain<B> {
 
     fn get_queue_delay_ms(&self) -> u64 {
         self.queue_delay.get_average_ms()
+    }
+
+    fn is_upcoming_witness(&self, operator_id: &OperatorId) -> bool {
+        self.presence.is_watched(operator_id)
     }
 
     fn get_link_delay_ms(&self) -> u64 {

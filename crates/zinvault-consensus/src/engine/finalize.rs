@@ -75,7 +75,10 @@ impl<B: Backend> Engine<B> {
                 FinalityAction::SendToVoters { voters, indices, message } => {
                     self.send_to_voters(&voters, indices, &Message::Finality(message));
                 }
-                FinalityAction::FloodVotes(votes) => self.flood_votes(votes),
+                FinalityAction::FloodVotes(votes) => {
+                    self.record_voter_presence(&votes);
+                    self.flood_votes(votes);
+                }
                 FinalityAction::SendOwnVote { voters, indices, vote } => {
                     if vote.kind == VoteKind::Precommit {
                         self.vote_step.record_precommit(
@@ -84,6 +87,7 @@ impl<B: Backend> Engine<B> {
                             self.finality.get_certified().height,
                         );
                     }
+                    self.record_voter_presence(&vote);
                     self.send_own_vote(&voters, indices, vote);
                 }
                 FinalityAction::SendToAnyPeer(message) => {

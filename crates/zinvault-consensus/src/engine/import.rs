@@ -128,7 +128,7 @@ impl<B: Backend> Engine<B> {
 
     /// Records that a child of `parent` with a witness of `rank` is available now.
     fn record_witness_latency(&mut self, parent: &BlockRef, rank: u16) {
-        if let Some(node) = self.chain.tree.get(parent).filter(|_| rank == 0) {
+        if let Some(node) = self.chain.tree.get(parent).filter(|node| node.absent_ranks.count_timeouts(rank) == 0) {
             let start_ms = node.first_candidate_ms.unwrap_or(self.now_ms).max(node.extendable_since_ms.unwrap_or(0));
             self.witness_latency.record_block(parent.height + 1, self.now_ms.saturating_sub(start_ms));
         }
@@ -157,6 +157,7 @@ impl<B: Backend> Engine<B> {
                     ..TreeNode::from_block(body, witness)
                 };
                 self.chain.tree.insert_node(self.now_ms, node);
+                self.mark_absent_witnesses(&key);
             }
         }
     }

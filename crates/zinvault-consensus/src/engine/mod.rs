@@ -16,6 +16,7 @@ mod mesh_links;
 mod pace;
 mod pending;
 mod pool;
+mod presence;
 mod produce;
 mod pull;
 mod restart;
@@ -377,6 +378,7 @@ impl<B: Backend> Engine<B> {
             self.move_pool_to_tip();
             if self.chain.is_synced {
                 self.dial_next_witnesses();
+                self.watch_next_witnesses();
             }
         }
     }

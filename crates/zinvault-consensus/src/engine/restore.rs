@@ -121,6 +121,7 @@ impl<B: Backend> Engine<B> {
             restarted_set_id,
             clock: Clock { now_ms, unix_offset_ms: 0, slew: None },
             queue_delay: Default::default(),
+            presence: Default::default(),
         };
         let mut is_restarted = chain.apply_restart()?;
         let mut adopted_blocks = Vec::new();

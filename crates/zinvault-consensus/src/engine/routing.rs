@@ -60,6 +60,11 @@ impl<B: Backend> Engine<B> {
         witnesses.filter_map(|witness| u16::try_from(voters.find_voter(&witness.operator_id)?.0).ok()).collect()
     }
 
+    /// Returns the lowest rank for the tip's child that is not absent.
+    fn get_first_present_rank(&self) -> usize {
+        self.tip_node().absent_ranks.get_first_present_rank()
+    }
+
     pub(super) fn send_to_voters(
         &mut self,
         voters: &VoterSet,
@@ -88,17 +93,17 @@ impl<B: Backend> Engine<B> {
                 || peer.is_some_and(|peer| self.peers.by_id.contains_key(&peer)))
     }
 
-    /// Lists those who wait for the block that the witness of `rank` signs: the next ranks, and the child's first.
+    /// Lists those who wait for the block that the witness of `rank` signs: the next ranks, and the child's first two.
     fn list_next_witnesses(&self, routes: &Routes, height: Height, rank: usize) -> Vec<u16> {
         let mut indices = self.list_witness_indices(&routes.voters, height, rank + 1, DIRECT_RANK_COUNT);
-        indices.extend(self.list_witness_indices(&routes.voters, height + 1, 0, 1));
+        indices.extend(self.list_witness_indices(&routes.voters, height + 1, 0, 2));
         indices.retain(|&index| usize::from(index) != routes.own_index);
         indices
     }
 
-    /// Dials the next witnesses of the block `confirmation_depth` above the tip, if this node is likely to sign it.
+    /// Dials the next witnesses of the block twice `confirmation_depth` above the tip, if this node is likely to sign it.
     pub(super) fn dial_next_witnesses(&mut self) {
-        let height = self.tip.height + self.chain.parameters().confirmation_depth;
+        let height = self.tip.height + 2 * self.chain.parameters().confirmation_depth;
         let Some(routes) = self.find_routes(height).filter(|routes| !routes.grid.is_single_row()) else { return };
         let Some((rank, _)) = self.chain.find_witness_rank(&routes.voters, height, 2) else { return };
         let mut indices = self.list_next_witnesses(&routes, height, rank.into());
@@ -147,7 +152,8 @@ impl<B: Backend> Engine<B> {
         let height = body.header().height;
         let build_message = |batches| Message::Candidate { block: body.block.clone(), batches };
         if let Some(routes) = self.find_routes(height)
-            && let [first, later @ ..] = &self.list_witness_indices(&routes.voters, height, 0, DIRECT_RANK_COUNT)[..]
+            && let [first, later @ ..] =
+                &self.list_witness_indices(&routes.voters, height, self.get_first_present_rank(), DIRECT_RANK_COUNT)[..]
         {
             let recent_since_ms = self.now_ms.saturating_sub(self.get_witness_timeout_ms());
             let is_recent = |batch: &&_| self.pool.has_arrived_since(batch, recent_since_ms);
@@ -184,7 +190,7 @@ impl<B: Backend> Engine<B> {
             && let Some(routes) = self.find_routes(key.height)
             && let Some((producer_index, _)) = routes.voters.find_voter(&pending.block.header().producer_id)
             && find_voter_peer(self.chain.tree.root().state(), &routes.voters, producer_index as u16) == Some(peer)
-            && let [first] = self.list_witness_indices(&routes.voters, key.height, 0, 1)[..]
+            && let [first] = self.list_witness_indices(&routes.voters, key.height, self.get_first_present_rank(), 1)[..]
             && !routes.grid.are_neighbors(producer_index, first.into())
             && self.is_connected(&routes, first)
         {

@@ -28,6 +28,35 @@ pub(crate) struct TicketOrder {
     pub draw: TicketDraw,
 }
 
+/// The first witness ranks of one height that are not waited for, one bit each.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct AbsentRanks(u8);
+
+impl FromIterator<bool> for AbsentRanks {
+    fn from_iter<T: IntoIterator<Item = bool>>(flags: T) -> Self {
+        Self((0..u8::BITS).zip(flags).map(|(rank, is_absent)| u8::from(is_absent) << rank).sum())
+    }
+}
+
+impl AbsentRanks {
+    /// Counts the witness timeouts before `rank` may sign. An absent one that signs after all waits for one more, so
+    /// that it does not race the next rank.
+    pub fn count_timeouts(self, rank: u16) -> u64 {
+        let is_absent = |rank: u16| self.0.unbounded_shr(rank.into()) & 1 == 1;
+        let absent_count = (0..rank.min(u8::BITS as u16)).filter(|&lower| is_absent(lower)).count() as u64;
+        u64::from(rank) - absent_count + u64::from(is_absent(rank))
+    }
+
+    /// Returns the lowest rank that is not absent.
+    pub fn get_first_present_rank(self) -> usize {
+        self.0.trailing_ones() as usize
+    }
+
+    pub fn count_ranks(self) -> usize {
+        self.0.count_ones() as usize
+    }
+}
+
 /// One block of the tree.
 #[derive(Debug)]
 pub(crate) struct TreeNode {
@@ -50,6 +79,8 @@ pub(crate) struct TreeNode {
     pub best_flooded_order: Option<TicketOrder>,
     /// The block's own ticket. It is the default in a block that was restored from the store.
     pub ticket_order: TicketOrder,
+    /// The children's witnesses that had stopped voting when the block arrived.
+    pub absent_ranks: AbsentRanks,
     /// The local time at which gossip brought the block, if it did.
     pub gossip_arrival_ms: Option<u64>,
     /// Whether this node may have witnessed a child.
@@ -68,6 +99,7 @@ impl TreeNode {
             first_candidate_ms: None,
             first_prompt_candidate_ms: None,
             best_flooded_order: None,
+            absent_ranks: AbsentRanks::default(),
             ticket_order: TicketOrder::default(),
             gossip_arrival_ms: None,
             has_signed_child: false,
@@ -290,7 +322,8 @@ fn compute_release_ms(clock: Clock, start_ms: u64, parent: &TreeNode, node: &Tre
     let timeout_ms = parent.state().pace().witness_timeout_ms;
     let used_witness = node.header().and_then(|header| header.parent_witness);
     let skipped_rank_count = used_witness.map_or(0, |used| used.rank.saturating_sub(parent.witness_rank()));
-    let rank_release_ms = start_ms + (u64::from(node.witness_rank()) + u64::from(skipped_rank_count)) * timeout_ms;
+    let rank_release_ms = start_ms
+        + (parent.absent_ranks.count_timeouts(node.witness_rank()) + u64::from(skipped_rank_count)) * timeout_ms;
     let ticket_release_ms = match parent.first_prompt_candidate_ms {
         _ if !parent.is_ticket_late(node.ticket_order) => 0,
         Some(candidate_ms) => candidate_ms.max(start_ms) + LATE_BLOCK_HOLD_RANK_COUNT * timeout_ms,

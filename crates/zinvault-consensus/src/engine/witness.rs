@@ -78,8 +78,12 @@ impl<B: Backend> Engine<B> {
         // The first witness may get the tip a hop later than this node.
         let start_ms = first_ms.max(tip.extendable_since_ms? + self.get_pace().link_delay_ms);
         let next_rank = self.now_ms.saturating_sub(start_ms) / timeout_ms + 1;
-        let own_rank = self.chain.find_witness_rank(tip.state().child_voters(), height, next_rank as usize + 1);
-        let compute_sign_ms = |rank| if rank == 0 { first_ms } else { start_ms + u64::from(rank) * timeout_ms };
+        let rank_count = next_rank as usize + 1 + tip.absent_ranks.count_ranks();
+        let own_rank = self.chain.find_witness_rank(tip.state().child_voters(), height, rank_count);
+        let compute_sign_ms = |rank| match tip.absent_ranks.count_timeouts(rank) {
+            0 => first_ms,
+            timeout_count => start_ms + timeout_count * timeout_ms,
+        };
         let own_rank = own_rank.map(|(rank, keyring)| (rank, keyring.clone(), compute_sign_ms(rank)));
         self.poll_deadline(start_ms + next_rank * timeout_ms);
         own_rank

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use zinvault_ledger::certificate::{BlockRef, Certificate};
 use zinvault_ledger::crypto::{PublicKey, Signature, SignatureCheck, SigningDigest};
 use zinvault_ledger::header::Header;
-use zinvault_ledger::ids::{Height, NetworkId};
+use zinvault_ledger::ids::{Height, NetworkId, OperatorId};
 use zinvault_ledger::voters::VoterSet;
 use zinvault_seal::Hash;
 
@@ -41,6 +41,10 @@ pub trait FinalityHost {
     /// See [`crate::ChainView::queue_delay_ms`].
     fn get_queue_delay_ms(&self) -> u64 {
         0
+    }
+    /// Returns whether the operator's lock votes are needed even after a quorum, to show that it can witness.
+    fn is_upcoming_witness(&self, _operator_id: &OperatorId) -> bool {
+        false
     }
     /// Returns the delay of a typical link, as the voters have reported it.
     fn get_link_delay_ms(&self) -> u64 {

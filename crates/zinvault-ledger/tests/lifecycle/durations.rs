@@ -93,7 +93,8 @@ fn durations_are_the_same_at_every_block_rate() {
         let mut job = start.list_operators().find_map(|operator| operator.refresh).unwrap();
         job.prefix.chunk_count = u64::MAX;
         let count_chunks = |state: &State| job.get_window(state).count() as u64;
-        assert_near("refresh work", blocks.iter().map(|block| count_chunks(&block.state)).sum(), 90 * 256, 1_000);
+        // A window's length follows the interval before the parent.
+        assert_near("refresh work", blocks[1..].iter().map(|block| count_chunks(&block.state)).sum(), 90 * 256, 1_000);
     }
 }
 

@@ -170,13 +170,16 @@ fn uploads_are_tickets_for_one_block_and_only_for_their_holders() {
 }
 
 #[test]
-fn each_witness_rank_delays_the_due_time_by_one_timeout() {
-    let chain = start_chain();
-    let template = chain.run_lottery();
-    let compute_due_ms = |rank| chain.state.compute_due_ms(&template.producer_id, &template.ticket, rank).unwrap();
-    assert_eq!(chain.state.compute_lottery_start_ms(0), chain.state.timestamp_ms() + 3_000);
-    assert!(compute_due_ms(0) >= chain.state.timestamp_ms() + 3_000);
-    assert_eq!(compute_due_ms(2), compute_due_ms(0) + 800);
+fn each_witness_rank_delays_the_due_time_by_one_timeout_before_version_5() {
+    for (version, expected_delay_ms) in [(4, 800), (5, 0)] {
+        let mut chain = start_chain_with(build_parameters().to_version(version), 7);
+        chain.run_until(|state| state.is_idle());
+        let template = chain.run_lottery();
+        let compute_due_ms = |rank| chain.state.compute_due_ms(&template.producer_id, &template.ticket, rank).unwrap();
+        assert_eq!(chain.state.compute_lottery_start_ms(0), chain.state.timestamp_ms() + 3_000);
+        assert!(compute_due_ms(0) >= chain.state.timestamp_ms() + 3_000);
+        assert_eq!(compute_due_ms(2), compute_due_ms(0) + expected_delay_ms);
+    }
 }
 
 /// Three of seven operators get nine times the others' tickets in every block.

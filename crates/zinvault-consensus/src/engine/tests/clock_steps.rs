@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::network::{ALL_NODES, Network};
-use crate::NodeFault;
+use crate::{Message, NodeFault};
 
 const DAY_MS: u64 = 86_400_000;
 
@@ -49,7 +49,13 @@ fn only_a_short_step_applies_soon_if_finality_stalls() {
             network.nodes[index].engine.as_mut().unwrap().chain.clock.unix_offset_ms = offset_ms as i64;
         }
         set_offsets(&mut network, 3..6, offset_ms);
-        network.run_for(30 * network.chain.genesis.parameters.time_unit_ms());
+        // Otherwise the nodes that are ahead may follow and finalize the others' blocks.
+        network.filter = Box::new(|from, to, message| {
+            (from < 3 || to >= 3 || !matches!(message, Message::Block { .. })).then_some(message)
+        });
+        network.run_for(12 * network.chain.genesis.parameters.time_unit_ms());
+        network.filter = Box::new(|_, _, message| Some(message));
+        network.run_for(18 * network.chain.genesis.parameters.time_unit_ms());
         assert_eq!(network.get_view(3).finalized.state.timestamp_ms() > network.now_ms + offset_ms / 2, is_applied);
     }
 }

@@ -141,6 +141,10 @@ impl Protocol {
         let mut counted_indices = BTreeSet::new();
         let get_gossip_key = |index| (set_id, round, kind, target, index);
         let is_new = |index| step.is_none_or(|step| step.is_new_vote(index, &target));
+        let is_watched = |index: u16| {
+            let voter = membership.voters.voters.get(usize::from(index)).filter(|_| kind == VoteKind::Lock);
+            voter.is_some_and(|voter| context.host.is_upcoming_witness(&voter.operator_id))
+        };
         let mut is_useful = |index| match delivery {
             Delivery::Direct => {
                 let is_needed = is_new(index) && missing_weight > 0;
@@ -151,7 +155,7 @@ impl Protocol {
                 }
                 let is_relayed =
                     || index == membership.own_index || membership.grid.is_relay_for(context, index, target.height);
-                is_needed || (is_new(index) && is_relayed())
+                is_needed || (is_new(index) && (is_relayed() || is_watched(index)))
             }
             // Gossip must pass through the voters that have received the vote directly.
             Delivery::Gossip => {
@@ -169,9 +173,11 @@ impl Protocol {
             self.gossiped_votes.extend(votes.signatures.iter().map(|&(index, _)| get_gossip_key(index)));
             votes.signatures.retain(|&(index, _)| is_new(index));
         }
+        let signatures = votes.signatures.iter().copied().filter(|&(index, _)| !is_decided || is_watched(index));
+        let flooded = VoteBatch { signatures: signatures.collect(), ..votes };
         membership.grid.queue_relays(context, &votes);
-        if !is_decided && !votes.signatures.is_empty() {
-            context.actions.push_back(FinalityAction::FloodVotes(votes.clone()));
+        if !flooded.signatures.is_empty() {
+            context.actions.push_back(FinalityAction::FloodVotes(flooded));
         }
         match rounds {
             Some((rounds, _)) => rounds.insert_votes(context, &votes, source),
