@@ -133,7 +133,10 @@ fn check_activation(simulation: &mut Simulation) {
     const READINESS_MS: u64 = 60_000 + 90_000 + 40_000;
 
     let get_set_id = |world: &World| world.final_state.voters().set_id;
-    simulation.run_until(READINESS_MS, is_upgraded);
+    // The notice runs in expiry time, which has not counted the recent stalls.
+    let state = &simulation.world.final_state;
+    let stalled_ms = state.timestamp_ms() - state.get_expiry_time_ms();
+    simulation.run_until(READINESS_MS + stalled_ms, is_upgraded);
     let last_set_id = get_set_id(&simulation.world) + 2;
     simulation
         .run_until(REPAIR_DEADLINE_MS - READINESS_MS, |world| is_upgraded(world) || get_set_id(world) >= last_set_id);
