@@ -42,7 +42,7 @@ change: a test migrates each version from six positions around a handover.
 ## Cost
 
 Measured once on an idle machine with 32 cores: the release of version 4 builds in 101 s, and the three others in 112 s more, with their five slowest
-crates unoptimized. Their tests took 92 to 148 s each on a loaded machine, and run in parallel with the rolling upgrade, which took 168 s.
+crates unoptimized. Their tests took 92 to 169 s each on a loaded machine, and run in parallel with the rolling upgrade, which took 168 to 209 s.
 
 ## What remains
 
