@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
@@ -10,6 +11,9 @@ use zinvault_holder::sealing::WorkClass;
 
 /// Gives a sealing thread a third of a normal thread's CPU share, so that a flood of requests cannot starve it.
 const NICENESS_INCREMENT: i32 = 5;
+
+/// A repair counts as running for this long after a unit of its work has started.
+const REPAIR_ACTIVITY_PERIOD: Duration = Duration::from_millis(500);
 
 type Work = Box<dyn FnOnce() + Send>;
 
@@ -26,6 +30,8 @@ struct Queues {
     by_class: [VecDeque<Work>; 4],
     by_idle_class: [VecDeque<Work>; 2],
     cycle_index: usize,
+    /// When work of [`WorkClass::Repair`] was last taken.
+    repair_time: Option<Instant>,
     is_closed: bool,
 }
 
@@ -36,6 +42,7 @@ impl Queues {
             self.cycle_index = (self.cycle_index + 1) % WorkClass::SERVICE_CYCLE.len();
             let has_work = |class: &WorkClass| !self.by_class[*class as usize].is_empty();
             let class = WorkClass::SERVICE_CYCLE[self.cycle_index].find_served_class(has_work)?;
+            self.repair_time = if class == WorkClass::Repair { Some(Instant::now()) } else { self.repair_time };
             self.by_class[class as usize].pop_front()
         });
         work.or_else(|| self.by_idle_class.iter_mut().take(idle_class_count).find_map(VecDeque::pop_front))
@@ -66,6 +73,18 @@ impl SealingPool {
 
     pub fn thread_count(&self) -> usize {
         self.thread_count
+    }
+
+    /// Waits while the threads work on a repair, for at most `timeout`. Returns the time that it has waited.
+    pub async fn wait_for_repairs(&self, timeout: Duration) -> Duration {
+        let is_repairing =
+            || self.shared.queues.lock().repair_time.is_some_and(|it| it.elapsed() < REPAIR_ACTIVITY_PERIOD);
+        let mut duration = Duration::ZERO;
+        while duration < timeout && is_repairing() {
+            tokio::time::sleep(REPAIR_ACTIVITY_PERIOD).await;
+            duration += REPAIR_ACTIVITY_PERIOD;
+        }
+        duration
     }
 
     /// Queues `work` at once. It is skipped if the future is dropped first, and its panic resumes in the caller.
@@ -157,6 +176,17 @@ fn run_worker(shared: &SharedQueues) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn only_recent_repair_work_causes_a_wait_and_never_beyond_the_timeout() {
+        let pool = SealingPool::start(1).unwrap();
+        pool.submit_work(WorkClass::Bulk, || ()).await;
+        assert_eq!(pool.wait_for_repairs(Duration::MAX).await, Duration::ZERO);
+        pool.submit_work(WorkClass::Repair, || ()).await;
+        // A time in the future stands for a repair that continues.
+        *pool.shared.queues.lock().repair_time.as_mut().unwrap() += Duration::from_secs(3_600);
+        assert_eq!(pool.wait_for_repairs(REPAIR_ACTIVITY_PERIOD).await, REPAIR_ACTIVITY_PERIOD);
+    }
 
     #[tokio::test]
     async fn uploads_get_half_of_a_pool_that_has_a_backlog() {

@@ -1,6 +1,7 @@
 //! Computes the shards of a forming parity group, and stages the operator's own one for sealing.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio_util::sync::CancellationToken;
 use zinvault_holder::sealing::WorkClass;
@@ -30,7 +31,12 @@ impl Sealer {
         let (file_id, sha256, size) = (Hash::ZERO, Hash::ZERO, compute_shard_size(&task.members));
         let deal =
             Deal { account_id: SHARD_ACCOUNT_ID, file_id, sha256, size, sequence, expiry_tick, catalog_entry: None };
-        let encoder = Encoder::from_state(&self.context, &self.context.chain.get_view().tip.state, &task.members)?;
+        let state = self.context.chain.get_view().tip.state.clone();
+        let encoder = Encoder::from_state(&self.context, &state, &task.members)?;
+        // Fetching the members takes CPU outside the pool, here and at their holders, so it pauses for a repair.
+        let group = state.forming_groups().iter().find(|group| group.hash == task.group_hash);
+        let mut max_pause = Duration::from_millis(group.map_or(0, |it| it.compute_timeout_ms(state.parameters()) / 2));
+        drop(state);
         let context = self.context.clone();
         let mut writer = run_blocking(move || context.staging.create_large_file(deal)).await?;
         let (mut stripes, mut hashers) =
@@ -41,6 +47,7 @@ impl Sealer {
                 writer.append(&shards[shard_index]).map(|()| (writer, hashers))
             };
             (writer, hashers) = self.pool.submit_work(WorkClass::Bulk, append_stripe).await?;
+            max_pause = max_pause.saturating_sub(self.pool.wait_for_repairs(max_pause).await);
         }
         let context = self.context.clone();
         run_blocking(move || {
