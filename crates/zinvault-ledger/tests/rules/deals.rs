@@ -199,7 +199,7 @@ fn file_above_the_capacity_of_every_operator_is_refused() {
 #[test]
 fn volume_drops_its_accumulator_only_when_no_file_can_follow_and_then_never_takes_one() {
     let mut chain =
-        start_chain_with(Parameters { volume_deal_limit: 1, max_file_bytes: 1 << 20, ..build_parameters() }, 7);
+        start_chain_with(Parameters { volume_deal_limit: 1, max_file_bytes: 2 << 20, ..build_parameters() }, 7);
     let (volume_id, _) = save_upload(&mut chain, 3_000);
     let may_append = |state: &zinvault_ledger::state::State, parameters: &Parameters| {
         state.get_volume(volume_id).unwrap().can_append(parameters.max_file_bytes, state.tick(), parameters)
