@@ -2,11 +2,20 @@
 
 use std::fs::File;
 use std::io;
-use std::path::Path;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 
 /// Returns the directory that contains `path`.
 pub fn get_parent_directory(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+/// Finds the mount point of the file system that holds `path`, or its nearest ancestor that exists.
+pub fn find_mount_point(path: &Path) -> io::Result<PathBuf> {
+    let existing = std::path::absolute(path)?.ancestors().find_map(|path| path.canonicalize().ok()).unwrap_or_default();
+    let device = existing.metadata()?.dev();
+    let same_device = existing.ancestors().take_while(|path| path.metadata().is_ok_and(|it| it.dev() == device));
+    Ok(same_device.last().unwrap_or(&existing).to_owned())
 }
 
 /// Makes the entries of `directory` durable.

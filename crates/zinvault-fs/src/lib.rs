@@ -20,7 +20,7 @@ pub use atomic::{
 };
 pub use backup::{restore_from_backup, write_backup};
 pub use bad_sector::{is_bad_sector, probe_device, read_skipping_bad_sectors};
-pub use directory::{create_directory, create_leaf_directory, get_parent_directory, sync_directory};
+pub use directory::{create_directory, create_leaf_directory, find_mount_point, get_parent_directory, sync_directory};
 pub use group::{FileWrite, write_file_group};
 pub use lock::{lock_directory, lock_path};
 pub use own_files::{DAMAGED_EXTENSION, is_random_name, list_own_files, parse_padded_number, set_damaged_file_aside};

@@ -11,6 +11,7 @@ use zinvault_config::{ConfigError, read_toml_file, resolve_paths};
 use zinvault_consensus::Restart;
 use zinvault_ledger::ids::OperatorId;
 use zinvault_net::faults::FaultConfig;
+use zinvault_store::replica::DiskConfig;
 
 /// What `zinvault node --config` names.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -106,12 +107,29 @@ pub struct StorageConfig {
     pub retained_block_count: NonZeroU64,
     /// The node keeps a segment of older headers or finality proofs if it is among this many first voters for it.
     pub header_copy_count: std::num::NonZeroUsize,
+    /// The directories for sealed copies. Without any, they lie in `data_dir`.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub disks: Vec<DiskSection>,
+}
+
+/// One `[[storage.disks]]` section.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DiskSection {
+    /// A directory for this node alone.
+    pub path: PathBuf,
+    /// The most bytes of sealed copies. By default only the file system's free space limits them.
+    pub quota_bytes: Option<NonZeroU64>,
+    /// Moves the disk's copies to the other disks.
+    #[serde(default)]
+    pub drain: bool,
 }
 
 impl Default for StorageConfig {
     fn default() -> Self {
         Self {
             disk_quota_bytes: None,
+            disks: Vec::new(),
             archive: false,
             retained_block_count: const { NonZeroU64::new(4320).unwrap() },
             header_copy_count: const { std::num::NonZeroUsize::new(16).unwrap() },
@@ -146,7 +164,36 @@ impl NodeConfig {
             path,
             config.chain.previous_key_file.iter_mut().chain(&mut config.chain.checkpoint).chain(&mut config.mark_dir),
         );
+        resolve_paths(path, config.storage.disks.iter_mut().map(|disk| &mut disk.path));
         Ok(config)
+    }
+
+    /// Checks and lists `storage.disks`. It reads none of them, since one may hang.
+    pub(crate) fn list_disks(&self) -> anyhow::Result<Vec<DiskConfig>> {
+        let disks = &self.storage.disks;
+        anyhow::ensure!(
+            disks.is_empty() || disks.iter().any(|disk| !disk.drain),
+            "every entry of storage.disks has drain = true"
+        );
+        for (index, DiskSection { path, .. }) in disks.iter().enumerate() {
+            anyhow::ensure!(
+                disks[..index].iter().all(|it| it.path != *path),
+                "storage.disks lists {} twice",
+                path.display()
+            );
+            anyhow::ensure!(
+                !path.starts_with(&self.data_dir) || *path == self.replica_directory(),
+                "storage.disks has {}, but only {} may lie in data_dir",
+                path.display(),
+                self.replica_directory().display()
+            );
+        }
+        let convert_section = |disk: &DiskSection| DiskConfig {
+            path: disk.path.clone(),
+            quota_bytes: disk.quota_bytes.map(u64::from),
+            drain: disk.drain,
+        };
+        Ok(disks.iter().map(convert_section).collect())
     }
 
     /// Returns the path of the file with `extension` that the node writes for the key at `key_path`.
@@ -172,6 +219,28 @@ mod tests {
 
     const MINIMAL_CONFIG: &str = "genesis = 'genesis.json'\nkey_file = '/keys/node.key'\ndata_dir = 'data'\n\
                                   http_listen = '127.0.0.1:1'\n[p2p]\nlisten = '127.0.0.1:2'\n";
+
+    #[test]
+    fn disks_are_distinct_and_not_all_drained() {
+        let directory = tempfile::tempdir().unwrap();
+        let list_disks = |sections: &[&str]| {
+            let path = directory.path().join("node.toml");
+            let sections = String::from_iter(sections.iter().map(|it| format!("[[storage.disks]]\n{it}\n")));
+            std::fs::write(&path, format!("{MINIMAL_CONFIG}{sections}")).unwrap();
+            NodeConfig::read_file(&path).map_err(anyhow::Error::from).and_then(|config| config.list_disks())
+        };
+        let disks = list_disks(&["path = 'a'\nquota_bytes = 5", "path = 'data/replicas'\ndrain = true"]).unwrap();
+        assert_eq!(disks[0], DiskConfig { path: directory.path().join("a"), quota_bytes: Some(5), drain: false });
+        for (sections, message) in [
+            (&["path = 'a'", "path = 'a/'"][..], "twice"),
+            (&["path = 'a'\ndrain = true"], "drain = true"),
+            (&["path = 'data/volumes'"], "may lie in data_dir"),
+            (&["path = 'a'\nquota_bytes = 0"], "nonzero"),
+        ] {
+            let error = list_disks(sections).unwrap_err().to_string();
+            assert!(error.contains(message), "{error}");
+        }
+    }
 
     #[test]
     fn paths_are_relative_to_the_file_and_unknown_keys_are_named() {

@@ -3,7 +3,6 @@
 //! An empty `data_dir` on the expected file system is a lost disk, from which the node recovers.
 
 use std::fs::File;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -36,10 +35,7 @@ impl Location {
     /// `data_directory` need not exist.
     fn find(data_directory: &Path) -> std::io::Result<Self> {
         let data_dir = std::path::absolute(data_directory)?;
-        let existing = data_dir.ancestors().find_map(|path| path.canonicalize().ok()).unwrap_or_default();
-        let device = existing.metadata()?.dev();
-        let same_device = existing.ancestors().take_while(|path| path.metadata().is_ok_and(|it| it.dev() == device));
-        Ok(Self { mount_point: same_device.last().unwrap_or(&existing).to_owned(), data_dir })
+        Ok(Self { mount_point: zinvault_fs::find_mount_point(&data_dir)?, data_dir })
     }
 }
 

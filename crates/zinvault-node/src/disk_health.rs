@@ -12,6 +12,8 @@ use anyhow::Context;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+use zinvault_store::replica::{DiskStatus, is_resource_shortage};
+
 use crate::NodeContext;
 
 /// The time between probes while the chain has work. On an idle chain it is half a time unit, if that is longer.
@@ -30,6 +32,8 @@ pub(crate) enum DiskFault {
     Stalled(Directory),
     #[error("the disk of the {0} directory cannot be written: {1}")]
     Failed(Directory, String),
+    #[error("none of the disks for copies works")]
+    NoReplicaDisk,
 }
 
 /// A directory that may be on a disk of its own.
@@ -97,17 +101,6 @@ impl ProbeHistory {
     }
 }
 
-/// Returns whether `error` is a lack of space, memory or descriptors, which says nothing about the device.
-fn is_resource_shortage(error: &io::Error) -> bool {
-    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) || is_process_limit(error)
-}
-
-/// Returns whether `error` is a lack of memory or descriptors.
-pub(crate) fn is_process_limit(error: &io::Error) -> bool {
-    use rustix::io::Errno;
-    matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM | Errno::AGAIN))
-}
-
 struct Prober {
     directory: Directory,
     history: Arc<Mutex<ProbeHistory>>,
@@ -140,7 +133,8 @@ fn probe_directory(path: &Path) -> io::Result<()> {
 /// Keeps [`NodeContext::disk_health`] current, and reports it in the log and the metrics.
 pub(crate) async fn monitor_disks(context: Arc<NodeContext>) -> anyhow::Result<()> {
     let mut probers = vec![Prober::start(Directory::Data, context.config.data_dir.clone())?];
-    if context.operator_id.is_some() {
+    // The store probes configured disks itself.
+    if context.operator_id.is_some() && context.config.storage.disks.is_empty() {
         probers.push(Prober::start(Directory::Replica, context.config.replica_directory())?);
     }
     let fault_gauge = context.metrics.register_gauge("disk_fault", "1 if a disk cannot be written or its syncs hang");
@@ -148,7 +142,7 @@ pub(crate) async fn monitor_disks(context: Arc<NodeContext>) -> anyhow::Result<(
     let (mut is_slow, mut next_probe_time) = (false, Instant::now());
     loop {
         let now = Instant::now();
-        let health = assess_disks(&probers, now);
+        let health = assess_disks(&probers, &context.replicas.list_disks(), now);
         let is_busy = context.operator_id.is_some() && !context.chain.get_view().tip.state.is_idle();
         if is_busy || health.fault.is_some() || next_probe_time <= now {
             next_probe_time = now + context.time_unit() / 2;
@@ -168,9 +162,13 @@ pub(crate) async fn monitor_disks(context: Arc<NodeContext>) -> anyhow::Result<(
     }
 }
 
-fn assess_disks(probers: &[Prober], now: Instant) -> DiskHealth {
+/// Configured `disks` are as healthy as the best one, which gets the new copies.
+fn assess_disks(probers: &[Prober], disks: &[DiskStatus], now: Instant) -> DiskHealth {
+    let sync_duration = disks.iter().filter(|disk| disk.takes_copies()).map(|disk| disk.sync_duration).min();
+    let fault = (sync_duration.is_none() && !disks.is_empty()).then_some(DiskFault::NoReplicaDisk);
+    let best_disk = DiskHealth { fault, sync_duration: sync_duration.unwrap_or_default() };
     let results = probers.iter().map(|prober| prober.history.lock().assess(now, prober.directory));
-    results.fold(DiskHealth::default(), |first, second| DiskHealth {
+    results.chain([best_disk]).fold(DiskHealth::default(), |first, second| DiskHealth {
         fault: first.fault.or(second.fault),
         sync_duration: first.sync_duration.max(second.sync_duration),
     })

@@ -22,6 +22,7 @@ pub mod keys;
 pub mod metrics;
 mod node;
 pub mod query;
+mod replica_disks;
 mod sealer;
 mod services;
 mod tasks;

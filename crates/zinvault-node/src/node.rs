@@ -53,6 +53,7 @@ impl Node {
             keyring.public_key(),
             ReplicaStoreConfig {
                 replica_directory: config.replica_directory(),
+                disks: config.list_disks()?,
                 metadata_directory: config.data_dir.join("volumes"),
                 network_id,
                 operator_id: operator_id.unwrap_or(derived_id),
@@ -114,6 +115,7 @@ impl Node {
             "the parent directory of data_dir {} does not exist",
             config.data_dir.display()
         );
+        config.list_disks()?;
         crate::data_upgrade::check_stored_version(&mut config, &genesis)?;
         check_mark_directory(&config)?;
         chain::check_no_conflict(&config)

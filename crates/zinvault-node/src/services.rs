@@ -13,6 +13,7 @@ pub(crate) fn start_services(context: &Arc<NodeContext>) -> anyhow::Result<Route
     let router = crate::http::build_router(context);
     context.spawn_service("operator-id", crate::keys::check_operator_id(context.clone()));
     context.spawn_service("disk health", crate::disk_health::monitor_disks(context.clone()));
+    crate::replica_disks::spawn_services(context);
     crate::emulated_slowness::start(context);
     context.spawn_service("memory release", zinvault_http::release_memory_periodically().map(Ok));
     crate::query::spawn(context);

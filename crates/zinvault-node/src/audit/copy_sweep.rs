@@ -9,10 +9,8 @@ use std::time::Duration;
 use anyhow::Context;
 use tokio::sync::mpsc;
 use zinvault_ledger::ids::VolumeId;
-use zinvault_store::replica::ReplicaStore;
+use zinvault_store::replica::{ReplicaStore, is_process_limit};
 use zinvault_store::{StoreError, StoreResult};
-
-use crate::disk_health::is_process_limit;
 
 /// Runs at most one reading thread, however long that hangs.
 #[derive(Default)]
@@ -21,13 +19,14 @@ pub(super) struct CopySweep {
 }
 
 impl CopySweep {
-    /// Lists the copies whose read fails. If one takes `read_timeout`, all that are left count as failed.
+    /// Lists those of `volume_ids` whose read fails. If one takes `read_timeout`, all that are left count as failed.
     pub async fn list_unreadable_copies(
         &mut self,
         replicas: &Arc<ReplicaStore>,
+        volume_ids: Vec<VolumeId>,
         read_timeout: Duration,
     ) -> anyhow::Result<BTreeSet<VolumeId>> {
-        let mut unreadable_ids = BTreeSet::from_iter(replicas.list_volumes());
+        let mut unreadable_ids = BTreeSet::from_iter(volume_ids);
         if self.thread.as_ref().is_some_and(|thread| !thread.is_finished()) {
             return Ok(BTreeSet::new());
         }
@@ -84,7 +83,10 @@ mod tests {
         let get_pack_path = |volume_id| directory.path().join(format!("replicas/{volume_id}.{volume_id}.pack"));
         std::fs::remove_file(get_pack_path(1)).unwrap();
         let list_unreadable = async |timeout_s| {
-            CopySweep::default().list_unreadable_copies(&replicas, Duration::from_secs(timeout_s)).await.unwrap()
+            CopySweep::default()
+                .list_unreadable_copies(&replicas, replicas.list_volumes(), Duration::from_secs(timeout_s))
+                .await
+                .unwrap()
         };
         assert_eq!(list_unreadable(60).await, [1].into());
 

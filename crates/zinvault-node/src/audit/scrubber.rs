@@ -14,11 +14,12 @@ use tokio::time::Instant;
 use zinvault_holder::{Event, interim};
 use zinvault_ledger::ids::VolumeId;
 use zinvault_store::StoreError;
+use zinvault_store::replica::{self, DiskStatus};
 
 use super::copy_sweep::{CopySweep, is_copy_failure};
 use super::healing::{HealingSummary, heal_volume};
 use crate::NodeContext;
-use crate::disk_health::DiskHealth;
+use crate::disk_health::{DiskFault, DiskHealth};
 use crate::holder_handle::HolderHandle;
 use crate::transfer::VolumeSource;
 
@@ -103,7 +104,8 @@ pub(super) async fn run_scrubber(context: Arc<NodeContext>, holder: Arc<HolderHa
     let mut damaged = BTreeMap::<VolumeId, DamagedVolume>::new();
     let (mut active_ids, mut tasks) = (BTreeSet::new(), FuturesUnordered::new());
     let mut pass = ScanPass { remaining_ids: Vec::new(), spacing: interval, next_start: Instant::now() + interval };
-    let mut sweeps = std::pin::pin!(sweep_faulty_disk(&context));
+    let mut sweeps =
+        std::pin::pin!(futures::stream::select(sweep_faulty_disk(&context), sweep_configured_disks(&context)));
     loop {
         let now = Instant::now();
         let requested_ids = std::mem::take(&mut *context.scan_requests.volume_ids.lock());
@@ -116,7 +118,8 @@ pub(super) async fn run_scrubber(context: Arc<NodeContext>, holder: Arc<HolderHa
         let routine_id = (tasks.len() < MAX_ACTIVE_COUNT / 2).then(|| pass.take_due_volume(&context, now)).flatten();
         let due_ids = damaged.iter().filter(|(_, volume)| volume.next_attempt <= now).map(|(volume_id, _)| *volume_id);
         for volume_id in routine_id.into_iter().chain(due_ids) {
-            let is_futile = has_disk_fault && damaged.get(&volume_id).is_some_and(DamagedVolume::is_given_up);
+            let is_futile = damaged.get(&volume_id).is_some_and(DamagedVolume::is_given_up)
+                && (has_disk_fault || context.replicas.is_on_disk(volume_id, |it| it.fault.is_some()) == Some(true));
             if !is_futile && tasks.len() < MAX_ACTIVE_COUNT && active_ids.insert(volume_id) {
                 tasks.push(scrub_volume(&context, volume_id));
             }
@@ -147,6 +150,11 @@ pub(super) async fn run_scrubber(context: Arc<NodeContext>, holder: Arc<HolderHa
                 tracing::warn!(volume_id, healed_chunk_count, healed_metadata_count, "healed a damaged copy");
                 volume.record_attempt(now, interval, None)
             }
+            // A configured disk that hangs has its own deadline, in `sweep_configured_disks`.
+            Err(_) if context.replicas.is_on_disk(volume_id, is_hung) == Some(true) => {
+                volume.next_attempt = now + interval * SWEEP_INTERVALS;
+                None
+            }
             Err(error) => {
                 let failure_count = volume.failure_count.saturating_add(1);
                 tracing::warn!(volume_id, failure_count, error = format!("{error:#}"), "cannot heal a damaged copy");
@@ -162,7 +170,9 @@ pub(super) async fn run_scrubber(context: Arc<NodeContext>, holder: Arc<HolderHa
 ///
 /// A node whose chain is stalled can send no report in time. Its co-holders request a heartbeat if its reads fail.
 fn sweep_faulty_disk(context: &NodeContext) -> impl Stream<Item = anyhow::Result<BTreeSet<VolumeId>>> {
-    let can_report = |health: &DiskHealth| health.fault.is_some() && !health.is_chain_stalled();
+    let can_report = |health: &DiskHealth| {
+        health.fault.as_ref().is_some_and(|fault| *fault != DiskFault::NoReplicaDisk) && !health.is_chain_stalled()
+    };
     futures::stream::unfold(CopySweep::default(), move |mut sweep| async move {
         loop {
             context.disk_health.subscribe().wait_for(can_report).await.ok()?;
@@ -172,11 +182,36 @@ fn sweep_faulty_disk(context: &NodeContext) -> impl Stream<Item = anyhow::Result
             }
             // A hung disk gets as much time as a silent operator.
             let read_timeout = Duration::from_millis(context.parameters().deadline_ms());
-            let result = sweep.list_unreadable_copies(&context.replicas, read_timeout).await;
+            let result =
+                sweep.list_unreadable_copies(&context.replicas, context.replicas.list_volumes(), read_timeout).await;
             if can_report(&context.disk_health.borrow()) {
                 return Some((result, sweep));
             }
         }
+    })
+}
+
+fn is_hung(disk: &DiskStatus) -> bool {
+    matches!(disk.fault, Some((replica::DiskFault::Hung, _)))
+}
+
+/// Yields the unreadable ones among the copies whose configured disk has been faulty for long, or that are on no disk.
+fn sweep_configured_disks(context: &NodeContext) -> impl Stream<Item = anyhow::Result<BTreeSet<VolumeId>>> {
+    futures::stream::unfold(CopySweep::default(), move |mut sweep| async move {
+        context.config.storage.disks.first()?;
+        let (interval, deadline) =
+            (context.time_unit() * SWEEP_INTERVALS, Duration::from_millis(context.parameters().deadline_ms()));
+        let has_failed = |disk: &DiskStatus| {
+            disk.fault
+                .as_ref()
+                .is_some_and(|(_, duration)| *duration >= if is_hung(disk) { deadline } else { interval })
+        };
+        // A new fault is noticed within a time unit. Its copies are then read once in each `interval`.
+        let has_failed_disk = context.replicas.list_disks().iter().any(has_failed);
+        tokio::time::sleep(if has_failed_disk { interval } else { context.time_unit() }).await;
+        let mut volume_ids = context.replicas.list_volumes();
+        volume_ids.retain(|&volume_id| context.replicas.is_on_disk(volume_id, has_failed) != Some(false));
+        Some((sweep.list_unreadable_copies(&context.replicas, volume_ids, deadline).await, sweep))
     })
 }
 

@@ -57,7 +57,7 @@ pub(super) async fn forward_sync_durations(sealer: Arc<Sealer>) -> anyhow::Resul
 
 fn measure_free_bytes(context: &NodeContext) -> StoreResult<u64> {
     // The replica directory may be a mount point or a link. If it is missing, the store creates it in `data_dir`.
-    let replica_bytes = durable::get_available_bytes(&context.config.replica_directory()).unwrap_or(u64::MAX);
+    let replica_bytes = context.replicas.measure_free_bytes().unwrap_or(u64::MAX);
     let data_bytes = durable::get_available_bytes(&context.config.data_dir)?.saturating_sub(RESERVED_BYTES);
     let available_bytes = data_bytes.min(replica_bytes);
     let Some(quota_bytes) = context.config.storage.disk_quota_bytes else { return Ok(available_bytes) };

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File, OpenOptions};
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -14,6 +14,7 @@ use zinvault_fs::{DAMAGED_EXTENSION, parse_padded_number};
 use zinvault_ledger::ids::VolumeId;
 
 use super::ReplicaStoreConfig;
+use super::disks::{Disks, PackFile};
 use super::extent::PackNumber;
 use crate::background_sync::BackgroundSync;
 use crate::{IoContext, StoreError, StoreResult, durable};
@@ -22,6 +23,7 @@ use crate::{IoContext, StoreError, StoreResult, durable};
 #[derive(Debug)]
 pub(super) struct StoreEnvironment {
     pub config: ReplicaStoreConfig,
+    pub disks: Option<Arc<Disks>>,
     pub damaged_volumes: Mutex<BTreeSet<VolumeId>>,
 }
 
@@ -37,8 +39,9 @@ impl VolumeFiles {
         &self.environment.config
     }
 
-    pub fn get_pack(&self, number: PackNumber) -> DataFile {
-        DataFile { path: self.config().replica_directory.join(format!("{}.{number}.pack", self.volume_id)) }
+    pub fn get_pack(&self, number: PackNumber) -> PackFile {
+        let default_file = DataFile::for_pack(&self.config().replica_directory, self.volume_id, number);
+        PackFile { default_file, disks: self.environment.disks.clone(), key: (self.volume_id, number) }
     }
 
     pub fn get_outboards(&self) -> DataFile {
@@ -59,6 +62,9 @@ impl VolumeFiles {
 
     /// Lists the numbers of the volume's packs on disk.
     pub fn list_pack_files(&self) -> StoreResult<BTreeSet<PackNumber>> {
+        if let Some(disks) = &self.environment.disks {
+            return Ok(disks.list_pack_numbers(self.volume_id));
+        }
         let parse_name =
             |name: &str| FileName::parse(name).filter(|name| name.volume_id == self.volume_id)?.pack_number;
         let files = durable::list_own_files(&self.config().replica_directory, parse_name)?;
@@ -101,6 +107,10 @@ pub(super) struct DataFile {
 }
 
 impl DataFile {
+    pub fn for_pack(directory: &Path, volume_id: VolumeId, number: PackNumber) -> Self {
+        Self { path: directory.join(format!("{volume_id}.{number}.pack")) }
+    }
+
     pub fn open(&self) -> StoreResult<File> {
         File::open(&self.path).with_path("open", &self.path)
     }

@@ -7,8 +7,9 @@ use zinvault_fs::append_log::{Integrity, LogWriter};
 use zinvault_seal::CHUNK_LENGTH;
 
 use super::allocator::SpaceAllocator;
+use super::disks::PackFile;
 use super::extent::PackNumber;
-use super::files::{DataFile, VolumeFiles};
+use super::files::VolumeFiles;
 use super::lookup::{LogStamp, LookupFile};
 use super::volume::{LogRecord, StoredVolume};
 use crate::log_file::{LoadedLog, encode_record, replace_log};
@@ -187,13 +188,12 @@ impl VolumeSlot {
         Ok(is_damaged)
     }
 
-    /// Lists the packs that no version, refresh copy or writer uses, and the kept copy of a damaged log.
-    pub fn list_unreferenced_files(&self, log: &LogState) -> StoreResult<Vec<DataFile>> {
+    /// Lists the packs that no version, refresh copy or writer uses.
+    pub fn list_unreferenced_packs(&self, log: &LogState) -> StoreResult<Vec<PackFile>> {
         let volume = self.get_snapshot();
         let numbers = &volume.files.list_pack_files()? - &volume.list_pack_numbers();
         let numbers = numbers.into_iter().filter(|number| !log.pinned_packs.contains(number));
-        let damaged_log = Some(volume.files.get_damaged_log()).filter(|file| file.path.exists());
-        Ok(numbers.map(|number| volume.files.get_pack(number)).chain(damaged_log).collect())
+        Ok(numbers.map(|number| volume.files.get_pack(number)).collect())
     }
 
     /// Deletes the volume's files, the log first, so that a crash leaves no version without its bytes.
@@ -206,7 +206,8 @@ impl VolumeSlot {
         durable::sync_parent_directory(&files.get_log().path)?;
         files.get_lookup().remove()?;
         files.get_outboards().remove()?;
-        self.list_unreferenced_files(log)?.iter().try_for_each(DataFile::remove)
+        files.get_damaged_log().remove()?;
+        self.list_unreferenced_packs(log)?.iter().try_for_each(PackFile::remove)
     }
 }
 

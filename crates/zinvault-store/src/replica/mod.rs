@@ -7,6 +7,7 @@
 mod allocator;
 mod cache;
 mod deals;
+mod disks;
 mod extent;
 mod files;
 mod gap;
@@ -40,6 +41,8 @@ use zinvault_ledger::saved::SavedProof;
 
 use self::cache::VolumeCache;
 pub use self::deals::DealList;
+use self::disks::Disks;
+pub use self::disks::{DISK_MARKER_NAME, DiskConfig, DiskFault, DiskStatus, is_process_limit, is_resource_shortage};
 use self::extent::PackNumber;
 use self::files::{FileName, StoreEnvironment, VolumeFiles};
 use self::log::{Durability, VolumeSlot};
@@ -58,8 +61,9 @@ pub const DEFAULT_CACHE_BYTES: u64 = 64 << 20;
 /// The parameters of [`ReplicaStore::open`].
 #[derive(Debug, Clone)]
 pub struct ReplicaStoreConfig {
-    /// Holds the sealed bytes.
+    /// Holds the sealed bytes, unless there are `disks`.
     pub replica_directory: PathBuf,
+    pub disks: Vec<DiskConfig>,
     /// Holds deal entries, salts, hashes and receipt proofs. It must differ from `replica_directory`.
     pub metadata_directory: PathBuf,
     pub network_id: NetworkId,
@@ -100,9 +104,14 @@ impl ReplicaStore {
                 last_pack_number = last_pack_number.max(name.pack_number);
             }
         }
+        let disks = Disks::open(&config, last_pack_number.is_some())?;
+        if let Some(disks) = &disks {
+            volume_ids.extend(disks.take_found_volume_ids());
+            last_pack_number = disks.find_last_pack_number().max(Some(disks.first_new_number));
+        }
         Ok(Self {
             cache: VolumeCache::new(config.cache_bytes),
-            environment: Arc::new(StoreEnvironment { config, damaged_volumes: Mutex::default() }),
+            environment: Arc::new(StoreEnvironment { config, disks, damaged_volumes: Mutex::default() }),
             volume_ids: Mutex::new(volume_ids.clone()),
             next_pack_number: AtomicU64::new(last_pack_number.map_or(0, |number| number + 1)),
             unrecovered_volumes: Mutex::new(volume_ids),
@@ -112,7 +121,10 @@ impl ReplicaStore {
 
     /// Lists the volumes that may have files, in ascending order. It does no I/O.
     pub fn list_volumes(&self) -> Vec<VolumeId> {
-        self.volume_ids.lock().iter().copied().collect()
+        let mut volume_ids = self.volume_ids.lock();
+        // A disk that returns may have the packs of volumes that were removed meanwhile.
+        volume_ids.extend(self.environment.disks.iter().flat_map(|disks| disks.take_found_volume_ids()));
+        volume_ids.iter().copied().collect()
     }
 
     /// Returns whether [`Self::list_volumes`] has the volume.
@@ -293,11 +305,19 @@ impl ReplicaStore {
     /// Measures the disk usage, with one system call for each file.
     pub fn get_usage(&self) -> StoreResult<DiskUsage> {
         let config = &self.environment.config;
-        durable::create_directory(&config.replica_directory)?;
-        let list_files = |directory| durable::list_own_files(directory, FileName::parse);
-        let files = list_files(&config.replica_directory)?.into_iter().chain(list_files(&config.metadata_directory)?);
-        let used_bytes = files.filter_map(|(_, path)| Some(path.metadata().ok()?.blocks() * 512)).sum();
-        Ok(DiskUsage { used_bytes, available_bytes: durable::get_available_bytes(&config.replica_directory)? })
+        let sum_files = |directory| -> StoreResult<u64> {
+            let files = durable::list_own_files(directory, FileName::parse)?;
+            Ok(files.iter().filter_map(|(_, path)| Some(path.metadata().ok()?.blocks() * 512)).sum())
+        };
+        let pack_bytes = match self.environment.disks {
+            Some(_) => self.list_disks().iter().map(|disk| disk.used_bytes).sum(),
+            None => durable::create_directory(&config.replica_directory)
+                .and_then(|()| sum_files(&config.replica_directory))?,
+        };
+        Ok(DiskUsage {
+            used_bytes: pack_bytes + sum_files(&config.metadata_directory)?,
+            available_bytes: self.measure_free_bytes()?,
+        })
     }
 
     fn get_files(&self, volume_id: VolumeId) -> VolumeFiles {

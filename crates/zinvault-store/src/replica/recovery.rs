@@ -4,6 +4,7 @@ use zinvault_ledger::deal::VolumePrefix;
 use zinvault_ledger::ids::VolumeId;
 use zinvault_seal::content::GROUP_CHUNK_COUNT;
 
+use super::disks::PackFile;
 use super::{ReplicaStore, StoredVersion};
 use crate::{StoreError, StoreResult};
 
@@ -15,7 +16,12 @@ impl ReplicaStore {
     /// and every byte of it verifies. Until then, those files may be the only trace of the saved files.
     pub fn remove_unreferenced_files(&self, volume_id: VolumeId, saved_prefix: &VolumePrefix) -> StoreResult<()> {
         let Some(slot) = self.find_slot(volume_id)? else { return Ok(()) };
-        if slot.list_unreferenced_files(&slot.log.lock())?.is_empty() {
+        let damaged_log = self.get_files(volume_id).get_damaged_log();
+        let duplicating_disks = self.environment.disks.as_ref().filter(|disks| disks.has_duplicates(volume_id));
+        if slot.list_unreferenced_packs(&slot.log.lock())?.is_empty()
+            && !damaged_log.path.exists()
+            && duplicating_disks.is_none()
+        {
             return Ok(());
         }
         if let Some(version) = slot.get_snapshot().find_version_with(saved_prefix)
@@ -23,10 +29,10 @@ impl ReplicaStore {
             && version.find_damage(None)?.is_empty()
         {
             let log = slot.log.lock();
-            for file in slot.list_unreferenced_files(&log)? {
-                tracing::info!(path = %file.path.display(), "deleting a file that a verified copy has replaced");
-                file.remove()?;
-            }
+            tracing::info!(volume_id, "deleting the files that a verified copy has replaced");
+            slot.list_unreferenced_packs(&log)?.iter().try_for_each(PackFile::remove)?;
+            duplicating_disks.map_or(Ok(()), |disks| disks.remove_duplicates(|key| key.0 == volume_id))?;
+            damaged_log.remove()?;
         }
         Ok(())
     }

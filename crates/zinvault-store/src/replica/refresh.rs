@@ -11,8 +11,8 @@ use imbl::OrdMap;
 use zinvault_ledger::ids::VolumeId;
 use zinvault_seal::{CHUNK_LENGTH, Chunk, Hash, hash_leaves};
 
+use super::disks::PackFile;
 use super::extent::{Extent, PackNumber, push_extent};
-use super::files::DataFile;
 use super::log::Durability;
 use super::scrub::split_positions;
 use super::version::{VersionDelta, ensure_argument};
@@ -148,7 +148,7 @@ impl ReplicaStore {
 }
 
 /// Feeds the leaves of `window` to `hasher`, and returns whether the window is intact.
-fn hash_window(pack: &DataFile, window: &RefreshWindow, hasher: &mut StripeHasher) -> StoreResult<bool> {
+fn hash_window(pack: &PackFile, window: &RefreshWindow, hasher: &mut StripeHasher) -> StoreResult<bool> {
     let extent = &window.extent;
     let mut checksum = blake3::Hasher::new();
     for part in split_positions(extent.first_position..extent.end_position(), READ_CHUNK_COUNT) {

@@ -20,6 +20,7 @@ pub fn open_store(directory: &Path, cache_bytes: u64) -> ReplicaStore {
 pub fn build_config(directory: &Path, cache_bytes: u64) -> ReplicaStoreConfig {
     ReplicaStoreConfig {
         replica_directory: directory.join("replicas"),
+        disks: Vec::new(),
         metadata_directory: directory.join("volumes"),
         network_id: Hash::ZERO,
         operator_id: OperatorId::ZERO,

@@ -10,12 +10,11 @@ use zinvault_seal::{CHUNK_LENGTH, Chunk, Hash, merkle};
 
 use super::deals::StoredDeal;
 use super::extent::{Extent, PackNumber, push_extent};
-use super::files::DataFile;
 use super::log::{Durability, VolumeSlot};
 use super::version::{STRIPE_CHUNK_COUNT, StoredVersion, VersionDelta, check_first_chunk, ensure_argument};
 use super::volume::LogRecord;
+use crate::StoreResult;
 use crate::background_sync::BackgroundSync;
-use crate::{IoContext, StoreResult};
 
 /// Small appends are collected up to this length, so that a block of small files takes few system calls.
 const BUFFER_LENGTH: usize = 256 << 10;
@@ -248,16 +247,18 @@ impl VersionWriter {
 
     /// Syncs the pack and the outboards concurrently, so that they share one commit of the file system's journal.
     fn sync_data_files(&mut self) -> StoreResult<()> {
-        self.pack_sync.join_sync().with_path("sync", &self.base.files.get_pack(self.pack_number).path)?;
-        let pack = self.has_written_chunks.then(|| self.base.files.get_pack(self.pack_number));
-        let outboards = self.has_written_outboards.then(|| self.base.files.get_outboards());
-        let (Some(pack), Some(outboards)) = (&pack, &outboards) else {
-            return pack.iter().chain(&outboards).try_for_each(DataFile::sync);
-        };
-        std::thread::scope(|scope| {
-            let outboard_thread = scope.spawn(|| outboards.sync());
-            pack.sync().and(outboard_thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
-        })
+        let (pack, pack_sync) = (self.base.files.get_pack(self.pack_number), std::mem::take(&mut self.pack_sync));
+        let outboards = self.base.files.get_outboards();
+        match (self.has_written_chunks, self.has_written_outboards) {
+            (false, false) => Ok(()),
+            (false, true) => outboards.sync(),
+            (true, false) => pack.finish_sync(pack_sync),
+            (true, true) => std::thread::scope(|scope| {
+                let outboard_thread = scope.spawn(|| outboards.sync());
+                let result = pack.finish_sync(pack_sync);
+                result.and(outboard_thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+            }),
+        }
     }
 }
 

@@ -24,6 +24,7 @@ fn list_intact_files(devnet: &Devnet, node_index: usize) -> Vec<String> {
     let (node, directory) = (&devnet.cluster.nodes[node_index], tempfile::tempdir().unwrap());
     let config = ReplicaStoreConfig {
         replica_directory: directory.path().join("replicas"),
+        disks: Vec::new(),
         metadata_directory: directory.path().join("volumes"),
         network_id: Default::default(),
         operator_id: node.operator_id.unwrap(),

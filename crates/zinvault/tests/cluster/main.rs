@@ -37,6 +37,7 @@ mod repair;
 mod restart;
 mod round_trip;
 mod service_manager;
+mod several_disks;
 mod sites;
 mod slow_uplink;
 mod standbys;
