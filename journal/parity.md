@@ -9,7 +9,7 @@ With three copies, the destruction of 60 of 600 operators takes all holders of a
 
 Simulated: 2,000 failure sets against the ledger's own placement of 40,000 full volumes on 600 operators, all of them in
 groups. Open volumes and their standbys are not included, so this is the gain of parity by itself.
-`cargo test -p zinvault-sim --lib default_shape -- --ignored --nocapture` prints it.
+`cargo test -p zinvault-sim --lib default_shape -- --ignored --nocapture` printed it in fe01e26. Large networks now use [three shards](third-shard.md).
 
 | shape | storage | 60 destroyed: sets without loss | mean volumes lost | 120 destroyed: sets without loss | mean volumes lost |
 | --- | --- | --- | --- | --- | --- |

@@ -140,7 +140,7 @@ fn false_sites_gain_no_copies_and_no_whole_volumes_at_full_size() {
 fn the_best_lies_gain_no_whole_volumes_in_the_mean_of_eight_networks() {
     const SEED_COUNT: u64 = 8;
 
-    for strategy in [Strategy::Nothing, Strategy::StallMixedVolumes] {
+    for strategy in [Strategy::FillOtherVolumes, Strategy::Nothing, Strategy::StallMixedVolumes] {
         let [old, new @ ..] = [None, Some((5, Lie::Mimic)), Some((5, Lie::OwnSites))].map(|declarations| {
             std::thread::scope(|scope| {
                 let start_month = |seed| scope.spawn(move || measure_month(600, strategy, declarations, seed));

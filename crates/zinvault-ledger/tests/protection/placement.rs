@@ -275,3 +275,25 @@ fn the_loss_of_one_of_seven_operators_leaves_the_parity_groups_intact() {
     println!("{old_count} and {new_count} of 480 volumes lose their parity; the repairs take {old_ms} and {new_ms} ms");
     assert!(old_count >= 64 && new_count <= 9 && new_ms <= REPAIR_DEADLINE_MS.max(old_ms + MINUTE_MS / 2));
 }
+
+/// Counts the volumes with clients' files that the loss of every fifth operator erases, and those that parity cannot decode.
+fn count_site_losses(version: u8, has_other_sites: bool) -> (usize, usize) {
+    let mut genesis = build_genesis(build_parameters().to_version(version), 600, 1);
+    declare_sites(&mut genesis, 5);
+    let others = genesis.founders.iter_mut().enumerate().filter(|(index, _)| index % 5 != 0 && !has_other_sites);
+    others.for_each(|(_, founder)| founder.declaration = Declaration::default());
+    let state = protect_closed_volumes(ModelNetwork::new(genesis, 40_000).state());
+    let is_outside =
+        |operator_id: &OperatorId| !state.get_operator(operator_id).unwrap().registration_index.is_multiple_of(5);
+    let is_readable = |volume: &Volume| volume.holder_ids().iter().any(is_outside);
+    let erased = Vec::from_iter(state.list_volumes().filter(|it| it.find_protection().is_some() && !is_readable(it)));
+    (erased.len(), erased.iter().filter(|volume| !state.can_decode(volume, is_readable)).count())
+}
+
+#[test]
+#[ignore = "takes several minutes"]
+fn the_loss_of_a_site_with_a_fifth_of_the_capacity_erases_none_of_40_000_volumes() {
+    let counts = [(4, false), (5, false), (5, true)].map(|(version, has_sites)| count_site_losses(version, has_sites));
+    println!("erased and lost volumes in version 4, in version 5 with one declared site, and with five: {counts:?}");
+    assert!(counts[0].0 > 200 && counts[1..] == [(0, 0); 2]);
+}
