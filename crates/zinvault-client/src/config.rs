@@ -156,7 +156,7 @@ pub struct GatewayLimits {
     pub max_pending_uploads: usize,
     /// Uploads that three holders have not acknowledged yet.
     pub max_unsent_uploads: usize,
-    /// The time that 64 or more such uploads of one account, program and top-level directory may still need.
+    /// The longest wait for its transfer that an upload is accepted with, once 64 or more wait.
     pub max_send_wait_ms: u64,
     /// Bytes of pending uploads in `data_dir`.
     pub max_spool_bytes: u64,
@@ -169,7 +169,7 @@ impl Default for GatewayLimits {
         Self {
             max_pending_uploads: 400_000,
             max_unsent_uploads: 8_192,
-            max_send_wait_ms: 20_000,
+            max_send_wait_ms: 10_000,
             max_spool_bytes: 64 << 30,
             max_cache_bytes: 512 << 20,
         }

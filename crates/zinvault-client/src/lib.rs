@@ -58,5 +58,5 @@ pub use upload::{
 pub use withholding::OrderDocument;
 pub use zinvault_config::{key_file, read_genesis, write_checkpoint};
 pub use zinvault_http::run_blocking;
-pub use zinvault_upload::FlowId;
+pub use zinvault_upload::{BACKGROUND_FLOW_ID, FlowId};
 pub use zinvault_wire::{self as wire, time};

@@ -31,4 +31,4 @@ pub use self::health::{LatencyEstimate, NodeHealth};
 pub use self::pass::{PassAction, SendPass, TransferError, TransferFailure};
 pub use self::router::{Attempts, Router, Selection, Target};
 pub use self::upload::{DealStatus, KnownDeal, LookupResult, Step, Upload, UploadError};
-pub use self::window::{DeliveryMark, FlowId, Slot, Window};
+pub use self::window::{BACKGROUND_FLOW_ID, DeliveryMark, FlowId, Slot, Window};

@@ -54,6 +54,8 @@ const MAX_BULK_TRANSFER_COUNT: u64 = 32;
 
 /// Tells apart the sources of one account's uploads, such as its filings and a migration.
 pub type FlowId = u64;
+/// The flow that is always a migration, and whose files pass no others.
+pub const BACKGROUND_FLOW_ID: FlowId = FlowId::MAX;
 
 /// One upload's position in the window, from [`Window::enqueue_upload`] to [`Window::release_slot`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -226,7 +228,9 @@ impl Window {
             flow.waiting_count = flow.waiting_count.saturating_add(1);
         }
         let may_pass = self.passing_slot_counts.get(&account_id).is_none_or(|&count| count < MAX_PASSING_SLOT_COUNT);
-        let is_passing = may_pass && flow.slot_count <= if is_bulk { 1 } else { MAX_LIGHT_SLOT_COUNT };
+        let is_passing = may_pass
+            && flow_id != BACKGROUND_FLOW_ID
+            && flow.slot_count <= if is_bulk { 1 } else { MAX_LIGHT_SLOT_COUNT };
         if is_passing {
             let count = self.passing_slot_counts.entry(account_id).or_default();
             *count = count.saturating_add(1);
@@ -245,7 +249,10 @@ impl Window {
     /// Returns whether the flow's backlog is so long that its files go to the bulk volumes, away from the filings.
     pub(crate) fn is_migrating(&self, account_id: AccountId, flow_id: FlowId) -> bool {
         let flow = self.flows.get(&(account_id, flow_id));
-        flow.is_some_and(|flow| flow.counted_bytes > MIGRATION_BYTES || flow.waiting_count >= MIGRATION_WAITING_COUNT)
+        flow_id == BACKGROUND_FLOW_ID
+            || flow.is_some_and(|flow| {
+                flow.counted_bytes > MIGRATION_BYTES || flow.waiting_count >= MIGRATION_WAITING_COUNT
+            })
     }
 
     /// Returns the next slot that may start. Call it until it returns `None` after each queued or released slot.

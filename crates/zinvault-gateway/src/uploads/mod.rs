@@ -228,6 +228,7 @@ impl Uploads {
 
     /// Reserves room for an upload of `size` bytes, before any of them is read.
     pub fn admit_upload(&self, account_id: AccountId, flow_id: FlowId, size: u64) -> Result<Admission, WireError> {
+        self.send_queue.record_finalized_height(self.client.get_finalized_height());
         Ok(Admission {
             unsent_slot: self.send_queue.try_reserve(account_id, flow_id)?,
             pending_slot: self.pending_quota.try_reserve(account_id, 1)?,

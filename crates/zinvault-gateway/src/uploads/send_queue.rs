@@ -1,7 +1,8 @@
 //! Bounds the uploads that wait for their transfer: by their number, and by the time that a further one would wait.
 //!
 //! An account's uploads form *flows*, one for each program and top-level directory. A migration's flow is refused once
-//! its backlog is long, while a filing of the same account is accepted and passes it.
+//! its backlog is long, while a filing of the same account is accepted and passes it. When many flows overload the
+//! gateway together, those with the longest backlogs are refused first. See `journal/gateway-overload.md`.
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -11,22 +12,26 @@ use std::time::Duration;
 use axum::http::{HeaderMap, header};
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use zinvault_client::FlowId;
 use zinvault_client::config::GatewayLimits;
 use zinvault_client::wire::{RetryScope, WireError};
+use zinvault_client::{BACKGROUND_FLOW_ID, FlowId};
 use zinvault_ledger::codec::hash_value;
-use zinvault_ledger::ids::AccountId;
+use zinvault_ledger::ids::{AccountId, Height};
 
 use crate::admission::{Quota, Reservation};
 
-/// A flow with fewer uploads is never refused for its waiting time.
+/// A backlog of fewer uploads causes no refusal for its waiting time.
 const MIN_BACKLOG_COUNT: u64 = 64;
 /// A flow with fewer uploads is accepted even if another one has the account's share of the slots.
 const MAX_LIGHT_COUNT: u64 = 4;
 /// The time constant of a flow's rate, and the least time for which it is measured.
-const RATE_PERIOD: Duration = Duration::from_secs(5);
-/// After this time without a delivery the network counts as paused, and the spool takes what the other limits allow.
-const PAUSE_TIMEOUT: Duration = Duration::from_secs(10);
+const RATE_PERIOD: Duration = Duration::from_secs(3);
+/// The network counts as paused after the first time without a delivery or a final block, or after the second without
+/// a delivery. The spool then takes what the other limits allow.
+const PAUSE_TIMEOUT: Duration = Duration::from_secs(3);
+const DELIVERY_TIMEOUT: Duration = Duration::from_secs(15);
+/// In an overload, a flow's uploads yield to those of the others from this fraction of the longest permitted wait on.
+const BACKGROUND_WAIT_FRACTION: f64 = 0.25;
 
 /// Computes the flow of a request with `headers` for the catalog path `path`.
 pub(crate) fn compute_flow_id(headers: &HeaderMap, path: &[u8]) -> FlowId {
@@ -34,27 +39,73 @@ pub(crate) fn compute_flow_id(headers: &HeaderMap, path: &[u8]) -> FlowId {
     BuildHasherDefault::<DefaultHasher>::default().hash_one((headers.get(header::USER_AGENT), directory))
 }
 
-struct Flow {
-    upload_count: u64,
-    /// Those that are in the spool.
+/// The uploads in the spool, of one flow or of all, and the rate at which they leave.
+struct Backlog {
     spooled_count: u64,
     start_time: Instant,
-    /// The uploads delivered so far, each decayed by its age at the last delivery, and that time.
+    /// The uploads delivered since then, each decayed by its age at the last delivery, and that time.
     deliveries: Option<(f64, Instant)>,
+}
+
+impl Default for Backlog {
+    fn default() -> Self {
+        Self { spooled_count: 0, start_time: Instant::now(), deliveries: None }
+    }
 }
 
 fn compute_decay(start_time: Instant) -> f64 {
     (-start_time.elapsed().div_duration_f64(RATE_PERIOD)).exp()
 }
 
-impl Flow {
-    /// Estimates the seconds until the queue is empty, if it is long and moving. It counts files, because
-    /// one large file has a lane of its own and delays no small ones.
-    fn estimate_wait_s(&self) -> Option<f64> {
-        let (count, time) = self.deliveries.filter(|(_, time)| time.elapsed() < PAUSE_TIMEOUT)?;
-        let rate = count * compute_decay(time) / (RATE_PERIOD.as_secs_f64() * (1.0 - compute_decay(self.start_time)));
+impl Backlog {
+    fn record_delivery(&mut self) {
+        let earlier_count = self.deliveries.map_or(0.0, |(count, time)| count * compute_decay(time));
+        self.deliveries = Some((earlier_count + 1.0, Instant::now()));
+    }
+
+    /// Estimates the uploads that leave in a second, if the backlog is long and has been measured. It counts files,
+    /// because one large file has a lane of its own and delays no small ones.
+    fn estimate_rate(&self) -> Option<f64> {
         let is_measured = self.spooled_count >= MIN_BACKLOG_COUNT && self.start_time.elapsed() >= RATE_PERIOD;
-        is_measured.then(|| self.spooled_count as f64 / rate)
+        let (count, time) = self.deliveries.filter(|_| is_measured)?;
+        Some(count * compute_decay(time) / (RATE_PERIOD.as_secs_f64() * (1.0 - compute_decay(self.start_time))))
+    }
+}
+
+#[derive(Default)]
+struct Flow {
+    /// It includes those whose bodies are still arriving.
+    upload_count: u64,
+    backlog: Backlog,
+}
+
+#[derive(Default)]
+struct Flows {
+    by_account: HashMap<AccountId, HashMap<FlowId, Flow>>,
+    /// Measured only while it is long, since the rate before that is the offered one.
+    total: Backlog,
+    delivery_time: Option<Instant>,
+    /// The last final block, and when a request first saw it.
+    final_block: Option<(Height, Instant)>,
+}
+
+impl Flows {
+    /// Estimates the seconds that a further upload of `flow` would wait, if its own backlog or the whole one
+    /// needs over `min_wait_s`.
+    fn estimate_wait_s(&self, flow: &Flow, min_wait_s: f64) -> Option<f64> {
+        let own_count = flow.backlog.spooled_count;
+        let has_recent_block = self.final_block.is_some_and(|(_, time)| time.elapsed() < PAUSE_TIMEOUT);
+        let timeout = if has_recent_block { DELIVERY_TIMEOUT } else { PAUSE_TIMEOUT };
+        self.delivery_time.filter(|time| own_count > 0 && time.elapsed() < timeout)?;
+        let own_wait_s =
+            flow.backlog.estimate_rate().map(|rate| own_count as f64 / rate).filter(|&wait_s| wait_s > min_wait_s);
+        let total_rate = self.total.estimate_rate().filter(|rate| self.total.spooled_count as f64 / rate > min_wait_s);
+        // Flows take turns, so no other one sends more uploads ahead of it than its own does.
+        let shared_wait_s = total_rate.map(|rate| {
+            let flows = self.by_account.values().flat_map(HashMap::values);
+            flows.map(|other| other.backlog.spooled_count.min(own_count + 1)).sum::<u64>() as f64 / rate
+        });
+        own_wait_s.into_iter().chain(shared_wait_s).reduce(f64::max)
     }
 }
 
@@ -62,13 +113,15 @@ impl Flow {
 pub(crate) struct SendQueue {
     pub quota: Arc<Quota>,
     max_wait: Duration,
-    flows: Mutex<HashMap<AccountId, HashMap<FlowId, Flow>>>,
+    flows: Mutex<Flows>,
 }
 
 /// One upload's entry, which is removed on drop.
 pub(crate) struct QueueSlot {
     queue: Arc<SendQueue>,
     account_id: AccountId,
+    own_flow_id: FlowId,
+    /// The flow in the client's window.
     pub flow_id: FlowId,
     is_spooled: bool,
     _reservation: Reservation,
@@ -82,12 +135,17 @@ impl SendQueue {
 
     /// Adds an upload, or refuses it with the time after which its flow has room.
     pub fn try_reserve(self: &Arc<Self>, account_id: AccountId, flow_id: FlowId) -> Result<QueueSlot, WireError> {
-        let (wait_s, is_light_beside_backlog) = self.flows.lock().get(&account_id).map_or((None, false), |flows| {
-            let is_light = flows.get(&flow_id).is_none_or(|flow| flow.upload_count < MAX_LIGHT_COUNT);
-            let has_backlog = || flows.values().any(|flow| flow.upload_count >= MIN_BACKLOG_COUNT);
-            (flows.get(&flow_id).and_then(Flow::estimate_wait_s), is_light && has_backlog())
-        });
         let max_wait_s = self.max_wait.as_secs_f64();
+        let background_wait_s = BACKGROUND_WAIT_FRACTION * max_wait_s;
+        let (wait_s, is_light_beside_backlog) = {
+            let all_flows = self.flows.lock();
+            all_flows.by_account.get(&account_id).map_or((None, false), |flows| {
+                let flow = flows.get(&flow_id);
+                let has_backlog = || flows.values().any(|flow| flow.upload_count >= MIN_BACKLOG_COUNT);
+                let wait_s = flow.and_then(|flow| all_flows.estimate_wait_s(flow, max_wait_s / 2.0));
+                (wait_s, flow.is_none_or(|flow| flow.upload_count < MAX_LIGHT_COUNT) && has_backlog())
+            })
+        };
         if let Some(wait_s) = wait_s.filter(|&wait_s| wait_s > max_wait_s) {
             let message = format!(
                 "the gateway is busy: earlier uploads of this program and directory need {wait_s:.0} s more, above its \
@@ -101,7 +159,11 @@ impl SendQueue {
         // The light flows of a busy account have one further share together.
         let share_id =
             if is_light_beside_backlog { AccountId(hash_value("light-flows", &account_id).0) } else { account_id };
-        Ok(self.add_slot(account_id, flow_id, self.quota.try_reserve(share_id, 1)?))
+        let mut slot = self.add_slot(account_id, flow_id, self.quota.try_reserve(share_id, 1)?);
+        if wait_s > Some(background_wait_s) {
+            slot.flow_id = BACKGROUND_FLOW_ID;
+        }
+        Ok(slot)
     }
 
     /// Adds an upload that was accepted before a restart.
@@ -109,10 +171,16 @@ impl SendQueue {
         self.add_slot(account_id, FlowId::default(), self.quota.force_reserve(account_id, 1))
     }
 
+    /// Notes the height of the last final block. Holders take nothing for a while in an overload too, but blocks go on.
+    pub fn record_finalized_height(&self, height: Height) {
+        let final_block = &mut self.flows.lock().final_block;
+        *final_block = final_block.filter(|(last_height, _)| *last_height == height).or(Some((height, Instant::now())));
+    }
+
     fn add_slot(self: &Arc<Self>, account_id: AccountId, flow_id: FlowId, reservation: Reservation) -> QueueSlot {
-        let new_flow = Flow { upload_count: 0, spooled_count: 0, start_time: Instant::now(), deliveries: None };
-        self.flows.lock().entry(account_id).or_default().entry(flow_id).or_insert(new_flow).upload_count += 1;
-        QueueSlot { queue: self.clone(), account_id, flow_id, is_spooled: false, _reservation: reservation }
+        self.flows.lock().by_account.entry(account_id).or_default().entry(flow_id).or_default().upload_count += 1;
+        let queue = self.clone();
+        QueueSlot { queue, account_id, own_flow_id: flow_id, flow_id, is_spooled: false, _reservation: reservation }
     }
 }
 
@@ -120,34 +188,37 @@ impl QueueSlot {
     /// Notes that the upload is in the spool. Until then its own client is the cause of its wait.
     pub fn mark_spooled(&mut self) {
         if !std::mem::replace(&mut self.is_spooled, true) {
-            self.update_flow(|flow| flow.spooled_count += 1);
+            self.update_flow(|flow, total| {
+                if total.spooled_count < MIN_BACKLOG_COUNT / 2 {
+                    *total = Backlog { spooled_count: total.spooled_count, ..Backlog::default() };
+                }
+                [&mut flow.backlog, total].into_iter().for_each(|backlog| backlog.spooled_count += 1);
+            });
         }
     }
 
     /// Removes an upload that the network now has.
     pub fn mark_delivered(self) {
-        self.update_flow(|flow| {
-            let earlier_count = flow.deliveries.map_or(0.0, |(count, time)| count * compute_decay(time));
-            flow.deliveries = Some((earlier_count + 1.0, Instant::now()));
-        });
+        self.update_flow(|flow, total| [&mut flow.backlog, total].into_iter().for_each(Backlog::record_delivery));
+        self.queue.flows.lock().delivery_time = Some(Instant::now());
     }
 
-    fn update_flow(&self, update: impl FnOnce(&mut Flow)) {
-        let mut accounts = self.queue.flows.lock();
-        let flows = accounts.get_mut(&self.account_id).expect("a slot keeps its account");
-        let flow = flows.get_mut(&self.flow_id).expect("a slot keeps its flow");
-        update(flow);
-        if flow.upload_count == 0 && flows.remove(&self.flow_id).is_some() && flows.is_empty() {
-            accounts.remove(&self.account_id);
+    fn update_flow(&self, update: impl FnOnce(&mut Flow, &mut Backlog)) {
+        let Flows { by_account, total, .. } = &mut *self.queue.flows.lock();
+        let flows = by_account.get_mut(&self.account_id).expect("a slot keeps its account");
+        let flow = flows.get_mut(&self.own_flow_id).expect("a slot keeps its flow");
+        update(flow, total);
+        if flow.upload_count == 0 && flows.remove(&self.own_flow_id).is_some() && flows.is_empty() {
+            by_account.remove(&self.account_id);
         }
     }
 }
 
 impl Drop for QueueSlot {
     fn drop(&mut self) {
-        self.update_flow(|flow| {
+        self.update_flow(|flow, total| {
             flow.upload_count -= 1;
-            flow.spooled_count -= u64::from(self.is_spooled);
+            [&mut flow.backlog, total].into_iter().for_each(|it| it.spooled_count -= u64::from(self.is_spooled));
         });
     }
 }
@@ -170,7 +241,7 @@ mod tests {
     /// Offers 30 uploads a second, of which the network takes 10.
     #[tokio::test(start_paused = true)]
     async fn overload_is_refused_at_the_waiting_time_and_a_pause_is_not() {
-        let queue = SendQueue::new(&GatewayLimits::default());
+        let queue = SendQueue::new(&GatewayLimits { max_send_wait_ms: 20_000, ..GatewayLimits::default() });
         let (mut slots, mut last_refusal) = (VecDeque::new(), None);
         for step in 0..1_200 {
             tokio::time::advance(Duration::from_millis(100)).await;
@@ -186,12 +257,36 @@ mod tests {
         }
         assert!((5_000..5_500).contains(&last_refusal.unwrap().after_ms), "{last_refusal:?}");
 
+        // Blocks without deliveries show an overload, not a pause.
+        tokio::time::advance(PAUSE_TIMEOUT * 2).await;
+        queue.record_finalized_height(1);
         tokio::time::advance(PAUSE_TIMEOUT * 9 / 10).await;
         assert_eq!(add_upload(&queue, MIGRATION).err().unwrap().retry.unwrap().after_ms, 20_000);
         tokio::time::advance(PAUSE_TIMEOUT / 10).await;
+        queue.record_finalized_height(1);
         slots.extend((0..1_000).map(|_| add_upload(&queue, MIGRATION).unwrap()));
         drop(slots);
-        assert_eq!((queue.quota.get_usage(), queue.flows.lock().len()), (0, 0));
+        assert_eq!((queue.quota.get_usage(), queue.flows.lock().by_account.len()), (0, 0));
+    }
+
+    /// 100 flows offer 150 uploads a second, of which the network takes 50 in turn. No flow has 64 by itself.
+    #[tokio::test(start_paused = true)]
+    async fn overload_by_many_flows_leaves_a_short_backlog_and_passes_a_light_flow() {
+        let queue = SendQueue::new(&GatewayLimits::default());
+        let mut slots: [VecDeque<QueueSlot>; 100] = std::array::from_fn(|_| VecDeque::new());
+        let (mut senders, mut receivers) = ((0..100).cycle(), (0..100).cycle());
+        for step in 0..600 {
+            tokio::time::advance(Duration::from_millis(100)).await;
+            for index in senders.by_ref().take(15) {
+                let slot = add_upload(&queue, 100 + index as FlowId);
+                assert!(step < 100 || slot.as_ref().ok().is_none_or(|slot| slot.flow_id == BACKGROUND_FLOW_ID));
+                slots[index].extend(slot);
+            }
+            receivers.by_ref().take(5).for_each(|index| slots[index].pop_front().unwrap().mark_delivered());
+            let backlog_count = queue.quota.get_usage();
+            assert!(step < 100 || (400..=600).contains(&backlog_count), "{backlog_count} uploads wait at step {step}");
+            assert_eq!(add_upload(&queue, FILING).unwrap().flow_id, FILING);
+        }
     }
 
     #[tokio::test]
