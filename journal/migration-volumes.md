@@ -1,0 +1,54 @@
+# A migration beside the peak
+
+## Problem
+
+At most 40 volumes were open, so about a sixth of 600 operators sealed, and 40,000 files of 280 KB a minute had a p99 of 24 to 35 s. Raising that number alone would not help the filings. A volume is sealed
+in order, so a filing cannot pass a migration inside one, and each further active volume costs every node about 20 batches a second.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| One class that grows | Not built. The migration would fill 13 volumes to their rate limit, the filings of those would be refused, and the batches would triple (calculated) |
+| A priority flag in the deal | Not built. It needs a new record, and still cannot reorder a volume |
+| A third class for migrations | Not built. A small network has too few slots for three, and earlier releases could not decode the order |
+| **Migrations use the bulk volumes, and each class grows with its own load** | Chosen. The sender's choice of a volume is the flag, so nothing in a record changes |
+
+The window decides, from what a flow has unacknowledged. The largest account of the peak has about 8 MB, so the threshold is 16 MiB. A sender that ignores this gains only what it had before.
+The price: a filing above 4 MiB, which is one in 200, shares a bulk volume with the migration.
+
+## Bursts must buy no draws
+
+Opening a further volume takes about 12 MB of load, and filling one takes 1 GiB. A coalition could draw holders that cheaply until it gets a whole volume. So the queue never closes volumes to shrink, one file counts for at most
+128 MiB, and a further volume that ends unused lowers the limit until twelve have filled. Volumes are now overtaken after four lengths of the queue instead of three, so the free draws remain a third of the fills: 1/4 + 1/12.
+
+In the ledger's test of 22,400 volumes on 600 operators, a quarter of them kept the queue at its limit and moved their own volumes to the front, both at no cost. They had 1.7% of the clients' bytes
+in volumes of their own, against 1.5% when they do nothing and 2.9% when they pay to fill the others.
+
+## 100 operators
+
+The question for several hosts: does the queue grow quickly enough, and what does a migration's start do to the filings? 100 operators ran on 20 hosts of 8 cores without IFMA, and four gateways on four more, with links of 0 to 200 ms. Each row is
+one run of 8e809396 or just before it, with the pace of version 4, and a catalog log of 512 locations.
+
+| load | filings: p50, p99 | the migration | batches a second | sealing cores |
+| --- | --- | --- | --- | --- |
+| The peak alone, for 7 s; one sealing round | 4.0, 5.4 s | | | |
+| The peak and 40,000 named files a minute, for 45 s | 5.4, 12.8 s | 110 of 187 MB/s | 275 | 49 |
+| The same with four rounds, which is three times the capacity | 23, 58 s | 15 MB/s | 256 | 84 |
+| 1,000 filings a minute, and 92 scans of 72 MB in 30 s; one round | 3.8, 5.2 s | 153 MB/s from the first byte to the last receipt; 220 offered | 132 | 58 |
+
+The two rows with named files had uploads without a receipt at their timeouts of 30 and 60 s, nearly all of them the migration's, and the percentiles leave those out.
+
+- The queue grew as intended: 15 bulk volumes took deals 6 s after the start, and the migration reached its rate. It added few batches.
+- **Its first seconds buried the four active volumes**, at 30 to 40 MB/s each, and their sealers stayed late. Hashing by file id also gave some volumes several scans at once, which waited up to 19 s.
+- After 20 s the account's catalog log was full, and the migration stopped for seconds at a time. Version 5 has eight times the limit.
+- The migration filled its account's buffers at the entry holders, which its filings share.
+- Sealing threads waited twice as long as they ran, since five operators shared a host. A filing passes only the work of its own process.
+
+Senders now keep each bulk volume to 12 MiB/s while another one has room, spare ones included. Entry holders count a migration's admitted bytes before any sealer is late, and buffer the two classes apart.
+**These corrections were not measured at that size.** Sealing bulk work on threads of idle priority, which would protect filings across processes, was not tried.
+
+## Several small files in a request
+
+Not built. At 30,000 files of 8 KB a minute, an upload cost the gateway 0.9 ms. Its profile was flat: 15% task switches, 12% allocation, and no other entry above 2%. Only a gateway with
+hundreds of files a second for one volume could form groups without waiting.
