@@ -47,12 +47,15 @@ pub struct LogWriter {
     key: FrameKey,
     length: u64,
     record_count: u32,
+    /// A frame that lacks its last bytes. An append could supply them by chance, and the frame would then hide the new
+    /// record that has its index.
+    torn_offset: Option<u64>,
 }
 
 impl LogWriter {
     /// Starts an empty log, which will be read under the file name of `path`.
     pub fn new(path: &Path) -> Self {
-        Self { key: FrameKey::new(path), length: 0, record_count: 0 }
+        Self { key: FrameKey::new(path), length: 0, record_count: 0, torn_offset: None }
     }
 
     /// Returns the length of the log in bytes.
@@ -78,9 +81,13 @@ impl LogWriter {
         }
         let [first_frames, second_frames] = [start, end].map(|offset| self.key.encode_frames(offset, &records));
         let parts = [file_header, &first_frames].into_iter().chain(contents).chain([&second_frames[..]]);
+        if let Some(offset) = self.torn_offset {
+            file.seek(SeekFrom::Start(offset))?;
+            file.write_all(&self.key.compute_marker(offset).map(|byte| !byte))?;
+        }
         file.seek(SeekFrom::Start(self.length))?;
         write_all_slices(file, &mut Vec::from_iter(parts.filter(|part| !part.is_empty()).map(IoSlice::new)))?;
-        self.length = end + second_frames.len() as u64;
+        (self.length, self.torn_offset) = (end + second_frames.len() as u64, None);
         self.record_count += records.len() as u32;
         Ok(records)
     }
@@ -108,7 +115,7 @@ impl LogWriter {
         )?;
         let record = Record { index: 0, payload, content };
         file.write_all(&key.encode_frames(record.content.end, [&record, &record]))?;
-        Ok((Self { key, length: file.stream_position()?, record_count: 1 }, record))
+        Ok((Self { key, length: file.stream_position()?, record_count: 1, torn_offset: None }, record))
     }
 }
 

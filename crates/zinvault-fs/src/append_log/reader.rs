@@ -47,7 +47,8 @@ pub struct LogScan {
     /// Ascending by index. After a torn append, a record's content may be incomplete or lie past the end of the file.
     pub records: Vec<Record>,
     pub integrity: Integrity,
-    /// Appends after the end of the file and of every record's content, so it overwrites no unreadable byte.
+    /// Appends after the end of the file and of every record's content. It overwrites only the marker of a frame that
+    /// ends after the file does.
     pub writer: LogWriter,
     /// False if the file has neither the header nor a record of this format.
     pub is_recognized: bool,
@@ -56,8 +57,9 @@ pub struct LogScan {
 /// Reads the log in `file`, whose path is `path`.
 pub fn scan_log(path: &Path, file: &File) -> io::Result<LogScan> {
     let file_length = file.metadata()?.len();
+    let key = FrameKey::new(path);
     let mut reader =
-        FrameReader { path, file, file_length, key: FrameKey::new(path), buffer: Vec::new(), buffer_offset: 0 };
+        FrameReader { path, file, file_length, key, buffer: Vec::new(), buffer_offset: 0, torn_offset: None };
     let has_header = reader.check_file_header()?;
     let (mut offset, mut length) = (FILE_HEADER.len() as u64, if has_header { FILE_HEADER.len() as u64 } else { 0 });
     let (mut records, mut content_ends) = (BTreeMap::new(), BTreeMap::new());
@@ -98,7 +100,7 @@ pub fn scan_log(path: &Path, file: &File) -> io::Result<LogScan> {
         records,
         integrity,
         is_recognized: length > 0,
-        writer: LogWriter { key: reader.key, length: end, record_count },
+        writer: LogWriter { key: reader.key, length: end, record_count, torn_offset: reader.torn_offset },
     })
 }
 
@@ -109,6 +111,8 @@ struct FrameReader<'a> {
     key: FrameKey,
     buffer: Vec<u8>,
     buffer_offset: u64,
+    /// The last frame, if it ends after the file does.
+    torn_offset: Option<u64>,
 }
 
 impl FrameReader<'_> {
@@ -126,10 +130,11 @@ impl FrameReader<'_> {
 
     fn read_frame(&mut self, offset: u64) -> io::Result<Option<Record>> {
         let marker = self.key.compute_marker(offset);
-        let Some(bytes) = self.read_bytes(offset, FRAME_HEADER_LENGTH)?.filter(|bytes| bytes.starts_with(&marker))
-        else {
+        if self.read_bytes(offset, marker.len())? != Some(&marker) {
             return Ok(None);
-        };
+        }
+        self.torn_offset = Some(offset);
+        let Some(bytes) = self.read_bytes(offset, FRAME_HEADER_LENGTH)? else { return Ok(None) };
         let header: FrameHeader = borsh::from_slice(bytes)?;
         let payload = self.read_bytes(offset + FRAME_HEADER_LENGTH as u64, header.payload_length as usize)?;
         let record = payload.map(|payload| Record {
@@ -137,6 +142,7 @@ impl FrameReader<'_> {
             payload: payload.to_vec(),
             content: header.content.clone(),
         });
+        self.torn_offset = record.is_none().then_some(offset);
         Ok(record.filter(|record| self.key.build_header(offset, record) == header))
     }
 

@@ -56,6 +56,18 @@ fn log_is_appendable_after_a_tear_at_any_length() {
 }
 
 #[test]
+fn append_does_not_complete_a_torn_frame_whose_payload_ends_with_zeros() {
+    let file = NamedTempFile::new().unwrap();
+    let new_records = [NewRecord { payload: vec![1], content: b"content" }, vec![2, 0, 0, 0].into()];
+    let records = LogWriter::new(file.path()).append_records(file.as_file(), new_records).unwrap();
+    let bytes = std::fs::read(&file).unwrap();
+    let mut scan = scan_bytes(&file, &bytes[..records[0].content.start as usize - 2]);
+    assert_eq!(scan.records, records[..1]);
+    scan.records.extend(scan.writer.append_records(file.as_file(), [vec![9].into()]).unwrap());
+    assert_eq!(scan_log(file.path(), file.as_file()).unwrap().records, scan.records);
+}
+
+#[test]
 fn content_cannot_pass_as_records_without_the_file_name() {
     let (file, other_file) = (NamedTempFile::new().unwrap(), NamedTempFile::new().unwrap());
     assert_eq!(scan_bytes(&file, &write_log(&other_file).0).records, []);
