@@ -50,7 +50,7 @@ impl Trigger {
         Self { own_locations: Mutex::default(), fallback_threshold, check_signal: Notify::new(), time_unit }
     }
 
-    pub fn count_entry(&self, saved: SavedEntry) {
+    pub fn count_entry(&self, saved: &SavedEntry) {
         let OwnLocations { first_indices, count_until_check } = &mut *self.own_locations.lock();
         let first_index = first_indices.entry((saved.recorded_height, saved.volume_id)).or_insert_with(|| {
             *count_until_check = count_until_check.checked_sub(1).unwrap_or_else(|| {
@@ -123,7 +123,7 @@ impl Catalog {
 
     /// Follows and compacts the log as this process writes, and publishes its queued changes. It never returns.
     pub async fn run_publisher(&self) {
-        tokio::join!(self.follow_log(), self.run_compactions());
+        tokio::join!(self.follow_log(), self.follow_hints(), self.run_compactions());
     }
 
     async fn run_compactions(&self) {

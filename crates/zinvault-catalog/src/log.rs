@@ -192,7 +192,13 @@ impl Catalog {
         let mut cache = self.entry_cache.lock();
         let take_result = |&(position, location): &(LogPosition, LogLocation)| {
             let result = results.remove(&location).expect("the store has a result for each location");
-            cache.extend(result.iter().map(|entries| (location, (position, entries.clone()))));
+            // A volume that is not final yet looks like an expired one.
+            cache.extend(
+                result
+                    .iter()
+                    .filter(|entries| !entries.is_empty())
+                    .map(|entries| (location, (position, entries.clone()))),
+            );
             (position, result)
         };
         locations.iter().map(take_result).collect()
@@ -228,7 +234,7 @@ impl Catalog {
 pub(crate) fn list_locations(
     log: &zinvault_ledger::catalog_log::CatalogLog,
 ) -> impl Iterator<Item = (LogPosition, LogLocation)> {
-    (log.start_position..).zip(log.locations.iter().copied())
+    (log.start_position..=LogPosition::MAX).zip(log.locations.iter().copied())
 }
 
 impl Snapshot {

@@ -168,7 +168,7 @@ impl CatalogStore for MemoryStore {
         entries.push(entry);
         log.unsaved_count -= 1;
         log.locations.push(LogLocation::new(0, first_deal_index));
-        Ok(SavedEntry { volume_id: 0, first_deal_index, recorded_height, log_height: *height })
+        Ok(SavedEntry { volume_id: 0, first_deal_index, recorded_height, log_height: *height, receipt: None })
     }
 
     async fn submit_action(&self, account: &AccountKey, nonce: u64, action: AccountAction) -> Result<(), ClientError> {

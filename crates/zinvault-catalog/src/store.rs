@@ -7,7 +7,9 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use zinvault_client::receipt::Receipt;
-use zinvault_client::{AccountKey, AccountState, Client, ClientError, LocationResult, Network, UploadRequest};
+use zinvault_client::{
+    AccountHint, AccountKey, AccountState, Client, ClientError, LocationResult, Network, UploadRequest,
+};
 use zinvault_ledger::catalog_log::{LogLocation, STANDALONE_ENTRY_SEQUENCE};
 use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::{AccountId, Credits, FileId, Height, VolumeId};
@@ -17,7 +19,6 @@ use zinvault_ledger::records::AccountAction;
 const MAX_STATE_READS: usize = 120;
 
 /// Where a saved catalog entry lies.
-#[derive(Clone, Copy)]
 pub struct SavedEntry {
     pub volume_id: VolumeId,
     /// The index of its file's leaf, or of its own if it has no file.
@@ -25,6 +26,8 @@ pub struct SavedEntry {
     pub recorded_height: Height,
     /// The log has the entry in the state of this block.
     pub log_height: Height,
+    /// It proves some blocks from `log_height` on.
+    pub receipt: Option<Receipt>,
 }
 
 impl From<&Receipt> for SavedEntry {
@@ -34,6 +37,7 @@ impl From<&Receipt> for SavedEntry {
             first_deal_index: receipt.deal_index(),
             recorded_height: receipt.entry().height,
             log_height: receipt.get_chain_request().outcome_height,
+            receipt: Some(receipt.clone()),
         }
     }
 }
@@ -45,6 +49,11 @@ pub trait CatalogStore: Send + Sync {
     async fn read_account(&self, account: &AccountKey, min_height: Height) -> Result<AccountState, ClientError>;
     /// Returns a hint of the last block, final or not, that changed the account's catalog.
     async fn find_last_change(&self, account: &AccountKey) -> Height;
+    /// See [`Client::fetch_account_hint`].
+    async fn fetch_hint(&self) -> Option<AccountHint> {
+        None
+    }
+
     /// Returns the height of some final block, without any I/O.
     fn get_final_height(&self) -> Height;
     /// Reads and verifies the entries of `locations`. An expired location has none.
@@ -125,6 +134,10 @@ impl CatalogStore for NetworkStore {
     async fn find_last_change(&self, account: &AccountKey) -> Height {
         let Ok(client) = self.get_client() else { return 0 };
         client.find_last_log_change(account.id).await
+    }
+
+    async fn fetch_hint(&self) -> Option<AccountHint> {
+        self.get_client().ok()?.fetch_account_hint(self.account.id).await
     }
 
     fn get_final_height(&self) -> Height {

@@ -217,7 +217,7 @@ impl Catalog {
     /// Ends the `abandoned` write. It is forgotten at once if `receipt` has its entry or that of its `replacement`.
     pub fn release_abandoned_write(&self, abandoned: PendingWrite, replacement: &PendingWrite, receipt: &Receipt) {
         if self.is_attached(&abandoned, receipt) || self.is_attached(replacement, receipt) {
-            self.note_saved_entry(&abandoned, receipt.into());
+            self.note_saved_entry(&abandoned, &receipt.into());
         }
     }
 

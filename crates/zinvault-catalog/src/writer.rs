@@ -208,7 +208,7 @@ impl Catalog {
             state = Arc::new(WriteState { if_version: session.get_version(), ..WriteState::default() });
             session.pending_writes.extend(keys.iter().map(|key| ((*key, own_id.counter), state.clone())));
             session.last_write_time = Some(Instant::now());
-            self.tail.poll_signal.notify_one();
+            self.tail.poll_signals.iter().for_each(tokio::sync::Notify::notify_one);
         }
         PendingWrite {
             entry,
@@ -354,7 +354,7 @@ impl Catalog {
         self.finish_write(write, attempt, saved).await
     }
 
-    pub(crate) fn note_saved_entry(&self, write: &PendingWrite, saved: SavedEntry) {
+    pub(crate) fn note_saved_entry(&self, write: &PendingWrite, saved: &SavedEntry) {
         write.mark_settled();
         self.min_height.fetch_max(saved.log_height, Ordering::Relaxed);
         self.compaction.count_entry(saved);
@@ -369,11 +369,10 @@ impl Catalog {
     ) -> Result<bool, ClientError> {
         let (first_height, mut refused_keys) = (saved.recorded_height, HashSet::new());
         loop {
-            self.note_saved_entry(write, saved);
+            self.note_saved_entry(write, &saved);
             let if_version = if write.is_resumed { write.entry.if_version } else { attempt.if_version };
             let Outcome { rejected_keys, preempted_keys, end_position, .. } =
-                Box::pin(self.read_outcome(write, &attempt.list_keys(), if_version, first_height, saved.log_height))
-                    .await;
+                Box::pin(self.read_outcome(write, &attempt.list_keys(), if_version, first_height, &saved)).await;
             refused_keys.extend(preempted_keys);
             let may_retry = write.may_retry.load(Ordering::Relaxed) && !write.is_resumed && !attempt.is_conditional;
             if rejected_keys.is_empty() || !may_retry || attempt.is_atomic && !refused_keys.is_empty() {
@@ -397,7 +396,7 @@ impl Catalog {
         keys: &[KeyHash],
         if_version: LogPosition,
         first_height: Height,
-        log_height: Height,
+        saved: &SavedEntry,
     ) -> Outcome {
         while !keys.is_empty() {
             if write.legacy_write.is_some() {
@@ -409,7 +408,7 @@ impl Catalog {
                 }
             } else {
                 // A conditional writer has a view already, and its next condition needs one with this write.
-                if !write.is_conditional() && self.wait_for_tail(log_height).await.is_ok() {
+                if !write.is_conditional() && self.wait_for_tail(saved).await.is_ok() {
                     let (versions, end_position) = &*self.tail.state.lock();
                     let outcome = write.judge_attempts(versions, keys, if_version, first_height);
                     if !outcome.is_undecided {

@@ -46,7 +46,7 @@ pub use deal_history::{DealHistory, PastDeals};
 pub use error::{ClientError, SetupError};
 pub use file_status::{Availability, DeclaredFields, FileDeal, FileState, FileStatus, ReplicaStatus};
 pub use history::{FileHistory, HistoryDeal, HistoryEvent};
-pub use log_reader::{AccountState, LocationResult};
+pub use log_reader::{AccountHint, AccountState, LocationResult};
 pub use network::Network;
 pub use network_status::{ChainPosition, NetworkStatus};
 pub use read::{CacheStatistics, FileReader, ReadCache};

@@ -12,7 +12,7 @@ use zinvault_ledger::ids::{AccountId, Height, OperatorId, VolumeId};
 
 use crate::chain::StateOrigin;
 use crate::transport::{CallError, Hedge, Node};
-use crate::wire::{CatalogChangeRequest, CatalogLogRequest, StoredEntry};
+use crate::wire::{CatalogChangeRequest, CatalogLogRequest, CatalogTipRequest, StoredEntry};
 use crate::{AccountKey, Client, ClientError};
 
 const MAX_CACHED_VOLUMES: usize = 256;
@@ -25,6 +25,19 @@ const MAX_RECOVERING_NODES: usize = 3;
 pub struct AccountState {
     pub account: Account,
     pub height: Height,
+}
+
+/// An account in the state of a block that may not be final. One node has sent it, so it proves nothing by itself.
+pub struct AccountHint {
+    pub state: AccountState,
+    state_root: zinvault_ledger::Hash,
+}
+
+impl AccountHint {
+    /// Returns whether `receipt` proves that the hint's block is final.
+    pub fn is_proven_by(&self, receipt: &crate::receipt::Receipt) -> bool {
+        receipt.shared_proof().find_final_state_root(self.state.height) == Some(self.state_root)
+    }
 }
 
 /// The operators that last had the volumes of recently read log entries.
@@ -86,6 +99,14 @@ impl Client {
         }
         let account = entry.unwrap_or_else(|| Account::new(account.keyring.public_key()));
         Ok(AccountState { account, height })
+    }
+
+    /// Asks the nearest node for `account_id` as of the last change of its log. Nodes of earlier releases do not answer.
+    pub async fn fetch_account_hint(&self, account_id: AccountId) -> Option<AccountHint> {
+        let node = self.light_client.directory.list_nearest_nodes(1).pop()?;
+        let (height, state_root, proof) = node.send_request(&CatalogTipRequest { account_id }).await.ok()?;
+        let account = crate::chain::verify_entries(&state_root, &[account_id], &[proof]).ok()?.pop()??;
+        Some(AccountHint { state: AccountState { account, height }, state_root })
     }
 
     /// Returns a hint of the last block, final or not, that changed the log of `account_id`.

@@ -30,3 +30,9 @@ pub struct StoredEntry {
 pub struct CatalogChangeRequest {
     pub account_id: AccountId,
 }
+
+/// Like [`CatalogChangeRequest`]. The answer also has that block's state root, and the account's proof under it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CatalogTipRequest {
+    pub account_id: AccountId,
+}

@@ -87,6 +87,7 @@ define_routes! {
     "/rpc/v1/parameters": ParametersRequest => (StateAnchor, zinvault_ledger::state::ParametersProof), 4;
     "/rpc/v1/transfers": TransfersRequest => TransfersResponse, 4;
     "/rpc/v1/catalog-log": CatalogLogRequest => Vec<StoredEntry>, 4;
+    "/rpc/v1/catalog-tip": CatalogTipRequest => (zinvault_ledger::ids::Height, zinvault_ledger::Hash, zinvault_ledger::state::AccountProof), 1;
     "/rpc/v1/catalog-change": CatalogChangeRequest => zinvault_ledger::ids::Height, 1;
     "/rpc/v1/key-owner": KeyOwnerRequest => Option<zinvault_ledger::ids::AccountId>, 1;
     "/rpc/v1/upload-order": UploadOrderRequest => UploadOrder, 1;

@@ -48,6 +48,7 @@ pub fn list_cases() -> Vec<Case> {
         build_route_cases::<wire::ChunkProofRequest>(Some(vec![block.block.ticket.proof.clone()])),
         build_route_cases::<wire::StateRequest>(Some(state_response)),
         build_route_cases::<wire::SubmitRequest>(None),
+        build_route_cases::<wire::CatalogTipRequest>(None),
     ];
     let (account_id, hash) = (operator.owner_id, state.tip_hash());
     let deal =

@@ -25,7 +25,7 @@ pub(crate) use follower::ChainStatus;
 pub(crate) use proof_cache::ProofCache;
 pub(crate) use quorum::Quorum;
 pub(crate) use state::{
-    AccountEntry, MAX_STATE_LAG_BLOCKS, StateOrigin, StateReader, list_distinct_keys, send_results,
+    AccountEntry, MAX_STATE_LAG_BLOCKS, StateOrigin, StateReader, list_distinct_keys, send_results, verify_entries,
 };
 
 use crate::transport::{CallError, Directory, Hedge, HedgeDelay, Node};

@@ -132,7 +132,11 @@ pub(crate) fn send_results<K: Ord, V: Clone>(
     }
 }
 
-fn verify_entries<K, V>(state_root: &Hash, keys: &[K], proofs: &[StateProof<K, V>]) -> Result<Vec<Option<V>>, CallError>
+pub(crate) fn verify_entries<K, V>(
+    state_root: &Hash,
+    keys: &[K],
+    proofs: &[StateProof<K, V>],
+) -> Result<Vec<Option<V>>, CallError>
 where
     K: MapKey,
     V: MapValue,

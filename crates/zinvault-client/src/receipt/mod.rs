@@ -102,6 +102,10 @@ impl SharedProof {
         self.seal_time_ms
     }
 
+    pub(crate) fn find_final_state_root(&self, height: zinvault_ledger::ids::Height) -> Option<Hash> {
+        Some(self.chain.find_final_header(height)?.state_root)
+    }
+
     pub(crate) fn matches_request(&self, request: &ChainProofRequest) -> bool {
         self.chain.seal_block().height == request.seal_height
             && self.chain.find_final_header(request.outcome_height).is_some()

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt};
+use zinvault_ledger::Hash;
 use zinvault_ledger::catalog_log::{EntryLeaves, list_entries};
 use zinvault_ledger::deal::DealEntry;
-use zinvault_ledger::ids::Height;
-use zinvault_ledger::state::State;
-use zinvault_wire::{CatalogChangeRequest, CatalogLogRequest, ErrorCode, StoredEntry, WireError};
+use zinvault_ledger::ids::{AccountId, Height};
+use zinvault_ledger::state::{AccountProof, State};
+use zinvault_wire::{CatalogChangeRequest, CatalogLogRequest, CatalogTipRequest, ErrorCode, StoredEntry, WireError};
 
 use super::QueryService;
 use super::routes::check_batch_length;
@@ -84,13 +85,26 @@ pub(super) async fn handle_change(
     service: Arc<QueryService>,
     request: CatalogChangeRequest,
 ) -> Result<Height, WireError> {
+    Ok(find_last_change(&service, request.account_id)?.height())
+}
+
+pub(super) async fn handle_tip(
+    service: Arc<QueryService>,
+    request: CatalogTipRequest,
+) -> Result<(Height, Hash, AccountProof), WireError> {
+    let state = find_last_change(&service, request.account_id)?;
+    Ok((state.height(), state.compute_root(), state.prove_account(&request.account_id)))
+}
+
+/// Finds the state of the lowest final or later block at which the account's catalog is that of the tip.
+fn find_last_change(service: &QueryService, account_id: AccountId) -> Result<State, WireError> {
     let view = service.context.require_synced()?;
     let describe_catalog = |state: &State| {
-        state.get_account(&request.account_id).map(|account| (account.manifest, account.catalog_log.end_position()))
+        state.get_account(&account_id).map(|account| (account.manifest, account.catalog_log.end_position()))
     };
     let (states, tip) = (view.recent_blocks.iter().rev().map(|block| &block.applied.state), &view.tip.state);
     let equal_states = states.take_while(|state| {
         state.height() >= view.finalized.block.height && describe_catalog(state) == describe_catalog(tip)
     });
-    Ok(equal_states.last().map_or(tip.height(), State::height))
+    Ok(equal_states.last().unwrap_or(tip).clone())
 }

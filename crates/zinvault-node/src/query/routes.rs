@@ -47,6 +47,7 @@ pub(super) fn build_router() -> Router<Service> {
         .route_request(handle_key_owner)
         .route_request(super::catalog_log::handle_log)
         .route_request(super::catalog_log::handle_change)
+        .route_request(super::catalog_log::handle_tip)
         .route_request(handle_lookup)
         .route_request(handle_lookup_page)
         .route_request(handle_deals)

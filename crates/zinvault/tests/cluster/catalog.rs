@@ -320,3 +320,36 @@ fn put_of_a_file_that_changes_after_its_last_read_lists_the_bytes_that_it_paid_f
     assert!(put.wait().unwrap().success());
     assert_eq!(list_field(&run_as_first_client(&devnet, "ls draft"), "file_id"), [compute_file_id(b"draft")]);
 }
+
+#[test]
+fn receipt_proves_only_a_hint_of_its_own_blocks() {
+    let devnet = Devnet::start("--operators 4");
+    let config = ClientConfig::read_file(&devnet.cluster.clients[0].config).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let (client, account) = (Client::from_config(&config).unwrap(), AccountKey::from_config(&config).unwrap());
+        let upload_file = async |number: u64| {
+            client.upload_file(&UploadRequest::from_bytes(account.clone(), number.to_string())).await.unwrap()
+        };
+        let first_receipt = upload_file(0).await;
+        // On a loaded machine, the polling may miss the few blocks of one receipt.
+        for number in 1..=10 {
+            let mut hints = Vec::new();
+            let collect_hints = async {
+                loop {
+                    hints.extend(client.fetch_account_hint(account.id).await);
+                    tokio::time::sleep(Duration::from_millis(10)).await;
+                }
+            };
+            let receipt = tokio::select! {
+                receipt = upload_file(number) => receipt,
+                () = collect_hints => unreachable!("the polling never ends"),
+            };
+            hints.retain(|hint| hint.state.account.catalog_log.end_position() == number + 1);
+            assert!(hints.iter().all(|hint| !hint.is_proven_by(&first_receipt)));
+            if hints.iter().any(|hint| hint.is_proven_by(&receipt)) {
+                return;
+            }
+        }
+        panic!("none of 10 receipts has proven a hint with its entry");
+    });
+}
