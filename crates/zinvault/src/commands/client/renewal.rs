@@ -11,6 +11,7 @@ use zinvault_archive::{
     Archive, ArchiveError, Expiries, OwnedFile, RenewalOptions, RenewalQuote, RenewedFile, StoredFile,
 };
 use zinvault_catalog::{Change, View};
+use zinvault_client::ClientError;
 use zinvault_client::time::{format_timestamp, get_current_time_ms};
 use zinvault_ledger::ids::FileId;
 
@@ -40,16 +41,18 @@ async fn find_expiries(archive: &Archive, view: &View, end_ms: u64, reporter: &R
     for (file_id, error) in &expiries.failures {
         reporter.report_failure(json!({"file_id": file_id}), file_id, error);
     }
-    for OwnedFile { file_id, path, expires_at_ms, .. } in &expiries.expired_files {
-        let expires_at = (*expires_at_ms > 0).then(|| format_timestamp(*expires_at_ms));
-        let fields = json!({"file_id": file_id, "expired": true, "expires_at": expires_at});
-        reporter.report_failure(
-            merge_fields(fields, path.as_deref().map(describe_path).unwrap_or_default()),
-            path.as_deref().map_or_else(|| file_id.to_string(), format_path),
-            format_args!("it has expired and is no longer stored; store it again, or run `renew --stop {file_id}`"),
-        );
-    }
+    expiries.expired_files.iter().for_each(|file| report_expired_file(reporter, file));
     Ok(expiries)
+}
+
+fn report_expired_file(reporter: &Reporter, OwnedFile { file_id, path, expires_at_ms, .. }: &OwnedFile) {
+    let expires_at = (*expires_at_ms > 0).then(|| format_timestamp(*expires_at_ms));
+    let fields = json!({"file_id": file_id, "expired": true, "expires_at": expires_at});
+    reporter.report_failure(
+        merge_fields(fields, path.as_deref().map(describe_path).unwrap_or_default()),
+        path.as_deref().map_or_else(|| file_id.to_string(), format_path),
+        format_args!("it has expired and is no longer stored; store it again, or run `renew --stop {file_id}`"),
+    );
 }
 
 pub async fn list_expiries(arguments: ExpiriesArguments, output: Output) -> Result<()> {
@@ -173,13 +176,26 @@ impl RenewArguments {
             saves_receipts: true,
             timeout: self.payment.get_timeout(&archive.client),
         };
+        let mut expiries = Expiries::default();
         let file_ids = if self.file_ids.is_empty() {
             self.archive.warn_of_missing_receipt_directory();
-            find_expiries(archive, view, options.end_ms, reporter).await?.list_renewable_ids()
+            expiries = find_expiries(archive, view, options.end_ms, reporter).await?;
+            expiries.list_renewable_ids()
         } else {
             BTreeSet::from_iter(&self.file_ids).into_iter().copied().collect()
         };
-        let report_file = |file_id, result| report_renewal(reporter, file_id, result);
+        let report_file = |file_id, result| match result {
+            // The network has dropped the file since `find_expiries`.
+            Err(ArchiveError::Client(ClientError::NotFound { .. }))
+                if let Some(file) = expiries
+                    .expiring_files
+                    .iter()
+                    .find(|file| file.file_id == file_id && file.expires_at_ms <= get_current_time_ms()) =>
+            {
+                report_expired_file(reporter, file)
+            }
+            result => report_renewal(reporter, file_id, result),
+        };
         if self.payment.dry_run {
             return Ok(Some(archive.quote_renewals(&file_ids, options, &report_file).await?));
         }
