@@ -1,7 +1,11 @@
 //! The owner of a lost file stores it again.
 
-use std::os::unix::fs::FileExt;
+use std::collections::HashMap;
+use std::ops::Range;
 use std::path::PathBuf;
+
+use zinvault_seal::CHUNK_LENGTH;
+use zinvault_store::replica::{DEFAULT_CACHE_BYTES, ReplicaStore, ReplicaStoreConfig};
 
 use crate::harness::{Devnet, compute_file_id, generate_content, list_files, parse_success, wait_until};
 use crate::records_office::{build_client_command, run_as_first_client, write_file};
@@ -14,19 +18,53 @@ fn list_packs(devnet: &Devnet, index: usize, volume_id: u64) -> Vec<PathBuf> {
     list_files(&devnet.cluster.nodes[index].replica_dir).into_iter().filter(is_pack).collect()
 }
 
-/// Writes zeros to `offsets` in every pack of the volumes `volume_ids`.
-fn damage_copies(devnet: &mut Devnet, volume_ids: &[u64], offsets: std::ops::Range<usize>) {
+/// Maps each sealed chunk that a version of a stopped node's copy has at `offsets` to its offset in the volume.
+fn find_sealed_chunks(
+    devnet: &Devnet,
+    index: usize,
+    volume_id: u64,
+    offsets: &Range<usize>,
+) -> HashMap<Vec<u8>, usize> {
+    let node = &devnet.cluster.nodes[index];
+    let config = ReplicaStoreConfig {
+        replica_directory: node.replica_dir.clone(),
+        disks: Vec::new(),
+        metadata_directory: node.data_dir.join("volumes"),
+        network_id: Default::default(),
+        operator_id: node.operator_id.unwrap(),
+        seal_rounds: 1,
+        cache_bytes: DEFAULT_CACHE_BYTES,
+    };
+    let (volume, mut chunks) =
+        (ReplicaStore::open(config).unwrap().get_volume(volume_id as u32).unwrap(), HashMap::new());
+    for version in volume.iter().flat_map(|volume| volume.versions()) {
+        for position in
+            offsets.start / CHUNK_LENGTH..offsets.end.div_ceil(CHUNK_LENGTH).min(version.chunk_count() as usize)
+        {
+            let sealed = version.read_sealed(position as u64..position as u64 + 1).unwrap();
+            chunks.insert(sealed.chunks[0].to_vec(), position * CHUNK_LENGTH);
+        }
+    }
+    chunks
+}
+
+/// Writes zeros to `offsets` in every copy of the volumes `volume_ids`. After a reorg, those lie elsewhere in a pack.
+fn damage_copies(devnet: &mut Devnet, volume_ids: &[u64], offsets: Range<usize>) {
     let indices = Vec::from_iter(0..devnet.cluster.nodes.len());
     devnet.kill_nodes(&indices);
     for &index in &indices {
         std::fs::remove_dir_all(devnet.cluster.nodes[index].data_dir.join("staging")).unwrap();
-        for path in volume_ids.iter().flat_map(|&volume_id| list_packs(devnet, index, volume_id)) {
-            std::fs::File::options()
-                .write(true)
-                .open(path)
-                .unwrap()
-                .write_all_at(&vec![0; offsets.len()], offsets.start as u64)
-                .unwrap();
+        for &volume_id in volume_ids {
+            let chunk_offsets = find_sealed_chunks(devnet, index, volume_id, &offsets);
+            for path in list_packs(devnet, index, volume_id) {
+                let mut content = std::fs::read(&path).unwrap();
+                for (pack_offset, chunk) in (0..).step_by(CHUNK_LENGTH).zip(content.chunks_mut(CHUNK_LENGTH)) {
+                    // An unfinished refresh copy has no version, and each of its chunks lies at its position.
+                    let bytes = (chunk_offsets.get(&*chunk).copied().unwrap_or(pack_offset)..).zip(chunk);
+                    bytes.filter(|(offset, _)| offsets.contains(offset)).for_each(|(_, byte)| *byte = 0);
+                }
+                std::fs::write(path, content).unwrap();
+            }
         }
     }
     devnet.restart_nodes(&indices);
