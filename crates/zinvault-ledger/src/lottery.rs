@@ -11,6 +11,7 @@ use crate::header::{WitnessProof, WitnessSubject};
 use crate::ids::{Height, NetworkId, OperatorId, VolumeId};
 use crate::random::{RandomStream, read_u64};
 use crate::state::State;
+use crate::volume::{Append, Volume};
 use crate::voters::{Voter, VoterSet};
 
 /// The fractional bits of a logarithm.
@@ -53,21 +54,17 @@ impl TicketDraw {
 }
 
 impl State {
-    /// Lists the operator's tickets for the tip's child: what the tip appended to its volumes, then its refresh window or,
-    /// without one, a chunk of the founding file.
+    /// Lists the operator's tickets for the tip's child: the chunks of its volumes' newest deals, then its refresh window
+    /// or, without one, a chunk of the founding file.
     pub fn list_ticket_ranges(&self, operator_id: &OperatorId) -> Vec<TicketRange> {
         let mut ranges = Vec::new();
         let mut remaining_count = self.parameters().upload_ticket_limit;
         for volume in self.list_unsealed_volumes(operator_id) {
-            // Founding copies yield tickets as refresh work only.
-            if let Some(append) = volume.appends.iter().find(|append| append.height == self.height())
-                && append.height > 0
-                && remaining_count > 0
-                && volume.holder_ids().contains(operator_id)
-            {
-                let ticket_count = remaining_count.min(volume.prefix.chunk_count - append.first_chunk);
+            if let Some(append) = self.find_ticket_append(volume, operator_id).filter(|_| remaining_count > 0) {
+                let prefix = self.get_upload_target(volume);
+                let ticket_count = remaining_count.min(prefix.chunk_count - append.first_chunk);
                 remaining_count -= ticket_count;
-                let (positions, prefix) = (append.first_chunk..append.first_chunk + ticket_count, volume.prefix);
+                let positions = append.first_chunk..append.first_chunk + ticket_count;
                 ranges.push(TicketRange { kind: TicketKind::Upload, volume_id: volume.id, prefix, positions });
             }
         }
@@ -78,6 +75,31 @@ impl State {
             ranges.extend(self.find_founding_range());
         }
         ranges
+    }
+
+    /// Finds the deals whose first sealing gives the operator tickets for the tip's child.
+    ///
+    /// A producer that colludes with its witness knows the next challenge while it chooses its deals, and could record
+    /// a file that wins. So where that challenge does not depend on the tip's deals, they are the parent's.
+    fn find_ticket_append<'a>(&self, volume: &'a Volume, operator_id: &OperatorId) -> Option<&'a Append> {
+        let is_delayed = self.rules().derives_challenge_from_ticket;
+        let holder = volume.holders().iter().find(|holder| holder.operator_id == *operator_id)?;
+        // Founding copies yield tickets as refresh work only.
+        let height = self.height().checked_sub(is_delayed.into()).filter(|&height| height > 0)?;
+        let append = volume.appends.iter().find(|append| append.height == height)?;
+        (!is_delayed || holder.version.sealed_chunk_count <= append.first_chunk).then_some(append)
+    }
+
+    /// Returns the part of `volume` that its holders seal at this tip. It lacks the deals that yield tickets later.
+    pub fn get_upload_target(&self, volume: &Volume) -> VolumePrefix {
+        if !self.rules().derives_challenge_from_ticket || self.height() == 0 {
+            return volume.prefix;
+        }
+        match &volume.appends[..] {
+            [.., previous, last] if last.height == self.height() => previous.prefix,
+            [last] if last.height == self.height() => volume.saved_prefix,
+            _ => volume.prefix,
+        }
     }
 
     /// Computes the earliest timestamp of a child that `ticket` wins, when the tip's witness has `witness_rank`.

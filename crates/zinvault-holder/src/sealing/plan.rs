@@ -65,6 +65,10 @@ pub fn plan_sealing_tasks(state: &State, operator_id: &OperatorId) -> Vec<Sealin
         let is_upload = replica.is_holder() && replica.version.sealed_chunk_count >= volume.saved_prefix.chunk_count;
         let tickets =
             ticket_ranges.iter().find(|range| (range.kind, range.volume_id) == (TicketKind::Upload, volume.id));
+        let target = if is_upload { state.get_upload_target(volume) } else { volume.prefix };
+        if target != volume.prefix && replica.version.sealed_chunk_count >= target.chunk_count {
+            return None;
+        }
         Some(SealingTask {
             volume_id: volume.id,
             kind: if is_upload {
@@ -74,7 +78,7 @@ pub fn plan_sealing_tasks(state: &State, operator_id: &OperatorId) -> Vec<Sealin
             } else {
                 TaskKind::Repair { priority: volume.get_repair_priority() }
             },
-            target: volume.prefix,
+            target,
             ticket_positions: tickets.map_or(0..0, |range| range.positions.clone()),
         })
     };

@@ -238,7 +238,7 @@ impl SealRecords {
                 && self.best_leaf.is_none_or(|best_leaf| ticket.leaf < best_leaf)
             {
                 self.best_leaf = Some(ticket.leaf);
-                winner = Some((record, volume.prefix.deal_count, ticket.position));
+                winner = Some((record, view.tip.state.get_upload_target(volume).deal_count, ticket.position));
             }
         }
         if let Some((record, deal_count, position)) = winner {

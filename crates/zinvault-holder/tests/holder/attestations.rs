@@ -114,7 +114,10 @@ impl Triple {
 
     fn seal_volume(&mut self, operator_id: OperatorId) -> Vec<Event> {
         let (chain, volume_id) = (&mut self.viewed.chain, self.volume_id);
-        let volume = chain.state.get_volume(volume_id).unwrap();
+        let mut volume = chain.state.get_volume(volume_id).unwrap().clone();
+        volume.prefix = chain.state.get_upload_target(&volume);
+        volume.appends.retain(|append| append.prefix.deal_count <= volume.prefix.deal_count);
+        let volume = &volume;
         let mut chunks = chain.holdings.extend_copy(&operator_id, volume, Default::default());
         // Like a ticket, the first chunk of each presealed append is sealed again under another salt.
         for append in volume.appends.iter().filter(|append| !append.preseals.is_empty()) {
@@ -265,12 +268,13 @@ impl Triple {
 }
 
 #[test]
-fn steady_uploads_are_recorded_in_the_next_block_by_one_batch_of_each_holder() {
+fn steady_uploads_are_recorded_two_blocks_later_by_one_batch_of_each_holder() {
     let Parameters { min_delay_ms, lottery_mean_ms, witness_timeout_ms, delay_bound_ms, .. } = Parameters::dev();
     let scaled = Parameters::dev().scale_durations(100_000);
     let mut triple =
         Triple::start_with(Parameters { min_delay_ms, lottery_mean_ms, witness_timeout_ms, delay_bound_ms, ..scaled });
     triple.viewed.record_upload(1 << 10);
+    triple.viewed.record_upload(1_001);
     for index in 1..8 {
         let upload = triple.viewed.chain.build_upload(derive_account_id(0), triple.volume_id, &[index; 1_000]);
         assert_eq!(triple.run_block(vec![upload]), 3);
@@ -286,7 +290,7 @@ fn lone_upload_takes_one_batch_of_each_holder_for_its_record_and_one_for_its_att
     let mut triple = Triple::start();
     for size in [200 << 10, 3 << 10] {
         let batch_counts = triple.upload_file(size);
-        assert_eq!((batch_counts[0], batch_counts.iter().sum()), (3, 6));
+        assert_eq!((batch_counts[1], batch_counts.iter().sum()), (3, 6));
     }
     assert_eq!(triple.count_saved_deals(), 2);
     assert_eq!(Vec::from_iter(triple.checks.iter().map(|check| check.positions.len())), [65, 65, 3, 3]);
@@ -296,6 +300,7 @@ fn lone_upload_takes_one_batch_of_each_holder_for_its_record_and_one_for_its_att
 fn attestations_leave_with_the_block_of_the_previous_batch_and_are_never_signed_twice() {
     let mut triple = Triple::start_with(Parameters { release_blocks: 100, time_unit_ms: 10_000, ..Parameters::dev() });
     triple.viewed.record_upload(3 << 10);
+    triple.viewed.produce_block(Vec::new());
     let record_batches = triple.run_holders();
     triple.viewed.produce_block(record_batches);
     let attestation_hashes = BTreeSet::from_iter(triple.run_holders().iter().map(VerifiedBatch::hash));
@@ -315,7 +320,7 @@ fn overlapping_checks_sample_each_block_once_and_count_only_after_the_earlier_on
         let mut triple = Triple::start_with(Parameters { release_blocks: 100, ..Parameters::dev() });
         triple.cheat = if is_honest { |_| {} } else { omit_first_file };
         triple.delayed_checks = Some(Vec::new());
-        for index in 0..6 {
+        for index in 0..7 {
             let content = vec![index; 100 << 10];
             let upload = triple.viewed.chain.build_upload(derive_account_id(0), triple.volume_id, &content);
             triple.run_block(vec![upload]);

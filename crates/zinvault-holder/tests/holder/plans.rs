@@ -25,7 +25,9 @@ fn record_upload() -> (TestChain, VolumeId, [OperatorId; 3]) {
 
 #[test]
 fn an_upload_becomes_a_task_whose_partial_record_the_ledger_accepts() {
-    let (chain, volume_id, [holder_id, ..]) = record_upload();
+    let (mut chain, volume_id, [holder_id, ..]) = record_upload();
+    assert_eq!(plan_sealing_tasks(&chain.state, &holder_id), []);
+    chain.produce_block(Vec::new());
     let volume = chain.state.get_volume(volume_id).unwrap();
     let [task] = &plan_sealing_tasks(&chain.state, &holder_id)[..] else { panic!("expected one task") };
     assert_eq!((task.kind, task.target), (TaskKind::Upload, volume.prefix));

@@ -29,6 +29,7 @@ fn start_two_uploads(parameters: Parameters) -> ([ViewedChain; 2], TestHolder, V
     let uploads =
         volumes.map(|it| viewed.chain.build_upload(derive_account_id(0), it.id, &[it.id as u8; 5_000])).collect();
     viewed.produce_block(uploads);
+    viewed.produce_block(Vec::new());
     let tasks = list_tasks(&holder.give_view(viewed.build_view()));
     assert_eq!(tasks.len(), 2);
     ([parent, viewed], holder, tasks)

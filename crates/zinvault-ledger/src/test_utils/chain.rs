@@ -128,7 +128,10 @@ impl TestChain {
         let ticket = Some(&mut template.ticket).filter(|ticket| ticket.kind == TicketKind::Upload)?;
         let records = self.seal_volumes(&template.producer_id, ticket.proof.chunk.salt);
         let version = records.iter().find(|record| record.volume_id == ticket.volume_id)?.to_version();
-        ticket.proof = self.holdings.prove_chunk(ticket.volume_id, &version, ticket.proof.position);
+        // The deal proof leads to the prefix of the ticket's range, which may be shorter than the version's.
+        let deal = ticket.proof.deal.clone();
+        ticket.proof =
+            ChunkProof { deal, ..self.holdings.prove_chunk(ticket.volume_id, &version, ticket.proof.position) };
         Some(self.sign_seals(template.producer_id, records))
     }
 

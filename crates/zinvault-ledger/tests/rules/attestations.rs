@@ -192,6 +192,7 @@ fn fraud_report_that_would_void_the_producers_ticket_waits_for_the_next_block() 
         chain.sign_operator_action(reporter_id, OperatorAction::ReportFraud { version, report: report.into() });
     let upload = chain.build_upload(zinvault_ledger::test_utils::derive_account_id(0), volume_id, &[7; 400_000]);
     chain.produce_block(vec![upload]);
+    chain.produce_block(Vec::new());
 
     let template = chain.draw_ticket(holder_id, chain.witness_tip(0)).unwrap();
     assert_eq!(template.ticket.kind, zinvault_ledger::block::TicketKind::Upload);

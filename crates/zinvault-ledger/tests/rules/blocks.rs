@@ -10,10 +10,11 @@ use zinvault_ledger::transition::{BlockTemplate, apply_block};
 
 use crate::support::*;
 
-/// Returns a chain whose tip appended 40 chunks, and a valid template with an upload ticket from them.
+/// Returns a chain whose tip's parent appended 40 chunks, and a valid template with an upload ticket from them.
 fn win_upload_ticket() -> (TestChain, BlockTemplate) {
     let mut chain = start_chain();
     let (_, holder_ids) = record_upload(&mut chain, 40 << 10);
+    chain.produce_block(Vec::new());
     let mut templates = holder_ids.into_iter().filter_map(|id| chain.draw_ticket(id, chain.witness_tip(0)));
     let template = templates.find(|template| template.ticket.kind == TicketKind::Upload).unwrap();
     chain.clone().produce_block_from(template.clone(), Vec::new());
@@ -161,6 +162,8 @@ fn uploads_are_tickets_for_one_block_and_only_for_their_holders() {
         let ranges = chain.state.list_ticket_ranges(&operator_id);
         ranges.iter().filter(|range| range.kind == TicketKind::Upload).map(|range| range.ticket_count()).sum()
     };
+    assert_eq!(holder_ids.map(|id| count_upload_tickets(&chain, id)), [0; 3]);
+    chain.produce_block(Vec::new());
     for operator_id in (0..7).map(derive_operator_id) {
         assert_eq!(count_upload_tickets(&chain, operator_id), if holder_ids.contains(&operator_id) { 3 } else { 0 });
     }
@@ -195,8 +198,8 @@ fn junk_changes_neither_block_shares_nor_the_block_interval() {
         let batch = chain.build_upload(derive_account_id(0), volume_id, &generate_file(seed, 16 << 10));
         // Each parent gives its child another challenge.
         let parent = BlockTemplate { timestamp_ms: template.timestamp_ms + seed, ..template.clone() };
-        chain.adopt_block(&chain.build_block(parent, Vec::new()).applied);
-        chain.adopt_block(&chain.build_block(chain.run_lottery(), vec![batch]).applied);
+        chain.adopt_block(&chain.build_block(parent, vec![batch]).applied);
+        chain.adopt_block(&chain.build_block(chain.run_lottery(), Vec::new()).applied);
         let winner = chain.run_lottery();
         junk_win_count += u64::from(get_volume(&chain, volume_id).holder_ids().contains(&winner.producer_id));
         total_delay_ms += winner.timestamp_ms - chain.state.timestamp_ms();

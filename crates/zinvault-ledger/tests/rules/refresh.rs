@@ -52,6 +52,7 @@ fn paid_random_bytes_give_no_tickets() {
     blake3::Hasher::new().finalize_xof().fill(&mut junk);
     let upload = chain.build_upload(derive_account_id(0), volume_id, &junk);
     include_batch(&mut chain, upload);
+    chain.produce_block(Vec::new());
     let has_ticket = chain.state.list_ticket_ranges(&holder_id).iter().any(|range| range.volume_id == volume_id);
     assert!(!has_ticket, "known issue: paid junk gives tickets");
 }

@@ -109,13 +109,18 @@ impl SealerFixture {
         network
     }
 
-    /// Builds the view whose tip is a child of the chain's tip that records `uploads`.
+    /// Builds the view at which holders seal `uploads`: a child of the chain's tip records them, and has one child.
     pub fn build_view(&self, uploads: &[&VerifiedBatch], challenge: Hash) -> Arc<ChainView> {
-        let built = self.chain.build_block(self.chain.run_lottery(), uploads.iter().copied().cloned().collect());
-        let block = ChainBlock::new(Arc::new(built.block), built.batches, built.applied);
+        let mut chain = self.chain.clone();
+        let blocks = [uploads.iter().copied().cloned().collect(), Vec::new()].map(|batches| {
+            let built = chain.build_block(chain.run_lottery(), batches);
+            chain.adopt_block(&built.applied);
+            ChainBlock::new(Arc::new(built.block), built.batches, built.applied)
+        });
+        let [_, block] = &blocks;
         let tip = ChainPoint { block: block.to_ref(), signed_header: None, state: block.state().clone() };
         let node_view = ChainView::clone(&self.sealer.context.chain.get_view());
-        Arc::new(ChainView { tip, challenge, recent_blocks: vec![block], ..node_view })
+        Arc::new(ChainView { tip, challenge, recent_blocks: blocks.into(), ..node_view })
     }
 
     /// Runs the job that `view` assigns, and returns the durable version.

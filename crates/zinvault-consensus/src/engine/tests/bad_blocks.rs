@@ -16,7 +16,7 @@ use crate::{Message, MessageError, Verdict};
 
 const UPLOAD_TICKET_LIMIT: u64 = 16;
 
-/// Returns a chain and an observer whose tip records an upload, and a valid template with a ticket from that upload.
+/// Returns a chain and an observer whose tip's parent records an upload, and a valid template with a ticket from that upload.
 fn win_upload_ticket() -> (TestChain, Probe, BlockTemplate) {
     let mut chain =
         TestChain::new(Parameters { upload_ticket_limit: UPLOAD_TICKET_LIMIT, ..Parameters::dev() }, OPERATOR_COUNT, 1);
@@ -25,6 +25,8 @@ fn win_upload_ticket() -> (TestChain, Probe, BlockTemplate) {
     let upload = chain.build_upload(derive_account_id(0), volume_id, &[7; 20 << 10]);
     probe.deliver_message(&Message::Batch(upload.to_shared()));
     let built = chain.produce_block(vec![upload]);
+    probe.deliver_block(&chain, &built, 0);
+    let built = chain.produce_block(Vec::new());
     probe.deliver_block(&chain, &built, 0);
     let holder_ids = chain.state.get_volume(volume_id).unwrap().holder_ids();
     let mut templates = holder_ids.into_iter().filter_map(|id| chain.draw_ticket(id, chain.witness_tip(0)));
@@ -45,7 +47,7 @@ fn each_bad_ticket_has_its_own_error() {
         let built = chain.build_block(template, vec![seal_batch.clone()]);
         let verdict = probe.deliver_block(&chain, &built, 0);
         assert_eq!(probe.deliver_message(&build_candidate_message(&built)), verdict);
-        assert_eq!(probe.get_tip().height, 1);
+        assert_eq!(probe.get_tip().height, 2);
         let Verdict::Reject(MessageError::Block(error)) = verdict else { panic!("the verdict is {verdict:?}") };
         error
     };
@@ -91,9 +93,9 @@ fn block_without_its_own_witness_is_not_adopted() {
     assert_eq!(probe.deliver_message(&build_candidate_message(&built)), Verdict::Accept);
     let witness = WitnessProof { rank: 0, ..witness_block(&chain, &built, 1) };
     let verdict = probe.deliver_message(&Message::Block { block: Arc::new(built.block), witness });
-    assert_eq!(verdict, Verdict::Reject(BlockError::BadWitness { rank: 0, height: 2 }.into()));
+    assert_eq!(verdict, Verdict::Reject(BlockError::BadWitness { rank: 0, height: 3 }.into()));
     probe.advance_to(probe.now_ms + 60_000);
-    assert_eq!(probe.get_tip().height, 1);
+    assert_eq!(probe.get_tip().height, 2);
 }
 
 #[test]
@@ -102,6 +104,6 @@ fn block_without_the_seal_record_of_its_ticket_is_not_adopted() {
     chain.record_ticket(&mut template);
     let built = chain.build_block(template, Vec::new());
     probe.deliver_block(&chain, &built, 0);
-    assert_eq!(probe.get_tip().height, 1);
+    assert_eq!(probe.get_tip().height, 2);
     assert_eq!(probe.deliver_block(&chain, &built, 0), Verdict::Ignore);
 }
