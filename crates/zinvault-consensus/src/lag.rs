@@ -165,6 +165,22 @@ mod tests {
     }
 
     #[test]
+    fn vote_step_counts_from_the_first_sending_of_a_precommit_and_ignores_a_minority_of_rounds() {
+        let mut step = VoteStep::default();
+        let mut run_round = |height: Height, duration_ms| {
+            let start_ms = 10_000 * height;
+            step.record_precommit(start_ms, height, height - 1);
+            step.record_certified_height(start_ms + 1, height - 1);
+            step.record_precommit(start_ms + 2, height, height - 1);
+            step.record_certified_height(start_ms + duration_ms, height);
+            step.get_typical_ms()
+        };
+        assert!((1..=9).all(|height| run_round(height, 100) == 100));
+        assert!((10..=13).all(|height| run_round(height, 5_000) == 100));
+        assert_eq!(run_round(14, 5_000), 5_000);
+    }
+
+    #[test]
     fn long_wait_counts_only_if_most_of_the_recently_heard_weight_shares_it() {
         let mut delay = QueueDelay::default();
         let mut combine_waits = |now_ms, indices: std::ops::Range<u8>, wait_ms| {

@@ -15,6 +15,10 @@ const QUEUE_DELAY_FACTOR: u64 = 8;
 
 /// A witness collects candidates for this percentage of a vote step.
 const COLLECTION_PERCENT: u64 = 75;
+/// A prompt candidate crosses the network twice: as the tip's challenge, and on its way to the witness.
+const PROMPT_WINDOW_VOTE_STEPS: u64 = 2;
+/// The first witness may get a candidate a crossing later than the next rank, and its block takes another.
+const WITNESS_TIMEOUT_VOTE_STEPS: u64 = 3;
 
 /// Such a batch does not end the idle delay, because links with jitter produce reports continuously.
 pub(super) fn is_delay_report(batch: &Batch) -> bool {
@@ -36,15 +40,27 @@ impl<B: Backend> Engine<B> {
     /// This sets the block rate. It follows the time in which two thirds of the weight reach this node, which a minority
     /// can move only within the range of the others' delays.
     pub(super) fn get_collection_window_ms(&self) -> u64 {
-        let window_ms = self.vote_step.get_typical_ms() * COLLECTION_PERCENT / 100;
-        if self.has_fast_blocks() { window_ms.min(self.get_pace().witness_timeout_ms / 2) } else { 0 }
+        (self.get_vote_step_ms() * COLLECTION_PERCENT / 100).min(self.get_pace().witness_timeout_ms / 2)
+    }
+
+    /// Returns how long this node waits for a prompt candidate before it produces or signs a late one, unless the pace
+    /// has a longer window.
+    pub(super) fn get_prompt_window_ms(&self) -> u64 {
+        (PROMPT_WINDOW_VOTE_STEPS * self.get_vote_step_ms()).min(self.get_witness_timeout_ms())
+    }
+
+    /// Returns the typical vote step, or zero without fast blocks.
+    fn get_vote_step_ms(&self) -> u64 {
+        if self.has_fast_blocks() { self.vote_step.get_typical_ms() } else { 0 }
     }
 
     /// Returns how long this node waits for each witness rank. It is longer than the pace's timeout while this node or
     /// the witnesses lag, so that lag makes no forks.
     pub(super) fn get_witness_timeout_ms(&self) -> u64 {
         let timeout_ms = self.get_pace().witness_timeout_ms;
-        let stretched_ms = timeout_ms.max(WITNESS_LATENCY_FACTOR * self.witness_latency.typical_ms)
+        let stretched_ms = timeout_ms
+            .max(WITNESS_LATENCY_FACTOR * self.witness_latency.typical_ms)
+            .max(WITNESS_TIMEOUT_VOTE_STEPS * self.get_vote_step_ms())
             + QUEUE_DELAY_FACTOR * self.chain.queue_delay.get_average_ms();
         stretched_ms.min(timeout_ms + 2 * self.timing.round_trip_ms)
     }

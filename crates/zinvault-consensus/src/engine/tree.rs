@@ -79,6 +79,8 @@ pub(crate) struct TreeNode {
     pub best_flooded_order: Option<TicketOrder>,
     /// The block's own ticket. It is the default in a block that was restored from the store.
     pub ticket_order: TicketOrder,
+    /// How long this node waits for a prompt candidate child, if that is longer than the pace's window.
+    pub prompt_window_ms: u64,
     /// The children's witnesses that had stopped voting when the block arrived.
     pub absent_ranks: AbsentRanks,
     /// The local time at which gossip brought the block, if it did.
@@ -99,6 +101,7 @@ impl TreeNode {
             first_candidate_ms: None,
             first_prompt_candidate_ms: None,
             best_flooded_order: None,
+            prompt_window_ms: 0,
             absent_ranks: AbsentRanks::default(),
             ticket_order: TicketOrder::default(),
             gossip_arrival_ms: None,
@@ -174,7 +177,7 @@ impl TreeNode {
         }
         if self.is_ticket_late(order) {
             let start_ms = self.compute_prompt_due_ms(clock, has_batches).max(self.extendable_since_ms.unwrap_or(0));
-            due_ms = due_ms.max(start_ms.saturating_add(state.pace().prompt_window_ms));
+            due_ms = due_ms.max(start_ms.saturating_add(self.prompt_window_ms.max(state.pace().prompt_window_ms)));
         }
         due_ms.max(self.uncapped_ms.unwrap_or(0).saturating_add(ticket_delay_ms))
     }
