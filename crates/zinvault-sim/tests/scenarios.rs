@@ -96,6 +96,24 @@ fn late_replies_of_45_percent_of_the_weight_hardly_slow_the_blocks() {
 }
 
 #[test]
+fn frozen_witnesses_hardly_slow_the_blocks() {
+    let (nodes, blocks, uploads_per_minute, fault_fraction) = (Some(20), Some(6), Some(300), Some(0.2));
+    let condition = Condition::Frozen;
+    let options = ScenarioOptions {
+        nodes,
+        operators: nodes,
+        blocks,
+        uploads_per_minute,
+        condition,
+        fault_fraction,
+        ..Default::default()
+    };
+    let report = run_seed(Scenario::Latency, 0, &options);
+    // A timeout for each of them would add 0.125 s to the mean of 0.16 s.
+    assert!(report.violations == 0 && report.block_interval_mean_s < 0.22, "{report:#?}");
+}
+
+#[test]
 fn nodes_with_half_the_cpu_that_they_need_rarely_fork_and_recover_at_once() {
     let (nodes, blocks, uploads_per_minute, condition) = (Some(20), Some(16), Some(3_000), Condition::Overload);
     let options = ScenarioOptions {

@@ -15,6 +15,7 @@ mod lost_quorum;
 mod network;
 mod pool;
 mod probe;
+mod prompt_tickets;
 mod quorum_limits;
 mod restart_marks;
 mod snapshots;

@@ -16,13 +16,13 @@ use super::{OPERATOR_COUNT, WITNESS_TIMEOUT_MS, start_chain};
 use crate::{Action, JournalRecord, LocalTicket, Message, StoreWrite, Verdict};
 
 /// Starts the engine of the witness of `rank` at `height`, which the voters of the tip's child must cover.
-fn start_witness(chain: &TestChain, height: Height, rank: usize) -> Probe {
+pub(super) fn start_witness(chain: &TestChain, height: Height, rank: usize) -> Probe {
     let voter = list_witnesses(chain.state.network_id(), chain.state.child_voters(), height).nth(rank).unwrap();
     Probe::start(chain, vec![chain.get_keyring(&voter.signing_key).clone()])
 }
 
 /// Returns the blocks for which a proof has left, and checks that the block and the mark were durable before.
-fn take_witnessed_hashes(probe: &mut Probe) -> Vec<Hash> {
+pub(super) fn take_witnessed_hashes(probe: &mut Probe) -> Vec<Hash> {
     let (mut journal_hashes, mut durable_hashes, mut witnessed_hashes) = (Vec::new(), Vec::new(), Vec::new());
     let mut marked_height = 0;
     for action in probe.take_actions() {
@@ -181,7 +181,7 @@ fn approach_deadline(chain: &mut TestChain, answer: &VerifiedBatch) -> Vec<Built
 }
 
 /// Starts the first witness of the next block, with all of `blocks` final.
-fn start_witness_above(chain: &TestChain, blocks: &[BuiltBlock]) -> Probe {
+pub(super) fn start_witness_above(chain: &TestChain, blocks: &[BuiltBlock]) -> Probe {
     let mut probe = start_witness(chain, chain.state.height() + 1, 0);
     // The blocks below carry proofs that the test made with this witness's key.
     probe.engine.mark.witness_height = chain.state.height();

@@ -1,0 +1,86 @@
+//! The choice among prompt tickets, and what a late ticket may win.
+
+use zinvault_ledger::test_utils::{TestChain, derive_operator_id};
+use zinvault_ledger::transition::BuiltBlock;
+
+use super::probe::{Probe, build_candidate_message, get_block_ref};
+use super::witnessing::{start_witness, take_witnessed_hashes};
+use super::{OPERATOR_COUNT, WITNESS_TIMEOUT_MS, start_chain};
+
+/// A parent with three children of different producers.
+struct Draw {
+    chain: TestChain,
+    parent: BuiltBlock,
+    best: BuiltBlock,
+    /// Its ticket is prompt too.
+    second: BuiltBlock,
+    late: BuiltBlock,
+}
+
+/// Varies the producer of the first block until the lottery on it has two prompt tickets and a late one.
+fn find_draw() -> Draw {
+    let genesis_chain = start_chain();
+    let try_producer = |index| {
+        let mut chain = genesis_chain.clone();
+        let parent = chain.produce_block_from(chain.draw_ticket(derive_operator_id(index), None)?, Vec::new());
+        let draw_ticket = |index| chain.draw_ticket(derive_operator_id(index), chain.witness_tip(0));
+        let mut templates = Vec::from_iter((0..OPERATOR_COUNT).filter_map(draw_ticket));
+        templates.sort_by_key(|template| chain.state.evaluate_ticket(&template.producer_id, &template.ticket));
+        let start_ms = chain.state.compute_lottery_start_ms(0);
+        let late_index = templates.iter().position(|it| it.timestamp_ms > start_ms).filter(|&index| index >= 2)?;
+        let [best, second, late] = [0, 1, late_index].map(|it| chain.build_block(templates[it].clone(), Vec::new()));
+        Some(Draw { chain, parent, best, second, late })
+    };
+    (0..OPERATOR_COUNT).find_map(try_producer).expect("most draws have two prompt tickets and a late one")
+}
+
+/// Delivers the parent when all tickets on it are overdue.
+fn deliver_parent(probe: &mut Probe, draw: &Draw) {
+    probe.advance_to(draw.late.block.header().timestamp_ms);
+    probe.deliver_block(&draw.chain, &draw.parent, 0);
+}
+
+#[test]
+fn witness_takes_the_best_ticket_that_arrives_within_three_quarters_of_a_vote_step() {
+    for (arrival_delay_ms, is_best_in_time) in [(89, true), (91, false)] {
+        let draw = find_draw();
+        let mut probe = start_witness(&draw.chain, 2, 0);
+        probe.engine.vote_step.record_precommit(0, 1, 0);
+        probe.engine.vote_step.record_certified_height(120, 1);
+        deliver_parent(&mut probe, &draw);
+        probe.take_actions();
+        probe.deliver_message(&build_candidate_message(&draw.second));
+        probe.advance_to(probe.now_ms + arrival_delay_ms);
+        probe.deliver_message(&build_candidate_message(&draw.best));
+        probe.advance_to(probe.now_ms + 1);
+        let expected = if is_best_in_time { &draw.best } else { &draw.second };
+        assert_eq!(take_witnessed_hashes(&mut probe), [expected.block.compute_hash()]);
+    }
+}
+
+#[test]
+fn late_block_is_adopted_after_the_prompt_window_if_no_prompt_candidate_appears() {
+    let draw = find_draw();
+    let mut probe = Probe::start(&draw.chain, Vec::new());
+    deliver_parent(&mut probe, &draw);
+    probe.deliver_block(&draw.chain, &draw.late, 0);
+    probe.advance_to(probe.now_ms + draw.chain.state.pace().prompt_window_ms - 1);
+    assert_eq!(probe.get_tip(), get_block_ref(&draw.parent));
+    probe.advance_to(probe.now_ms + 1);
+    assert_eq!(probe.get_tip(), get_block_ref(&draw.late));
+}
+
+#[test]
+fn late_block_waits_for_the_next_ranks_while_a_prompt_candidate_exists_and_loses_the_tie() {
+    let draw = find_draw();
+    let mut probe = Probe::start(&draw.chain, Vec::new());
+    deliver_parent(&mut probe, &draw);
+    probe.deliver_block(&draw.chain, &draw.late, 0);
+    probe.deliver_message(&build_candidate_message(&draw.second));
+    probe.advance_to(probe.now_ms + 4 * WITNESS_TIMEOUT_MS - 1);
+    assert_eq!(probe.get_tip(), get_block_ref(&draw.parent));
+    probe.advance_to(probe.now_ms + 1);
+    assert_eq!(probe.get_tip(), get_block_ref(&draw.late));
+    probe.deliver_block(&draw.chain, &draw.second, 2);
+    assert_eq!(probe.get_tip(), get_block_ref(&draw.second));
+}
