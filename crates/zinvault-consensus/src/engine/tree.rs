@@ -303,7 +303,8 @@ impl BlockTree {
             let Some(header) = node.header() else { continue };
             let parent = get_parent_ref(header);
             let Some(&start_ms) = start_times_ms.get(&parent) else { continue };
-            let release_ms = compute_release_ms(clock, start_ms, &self.nodes[&parent], node);
+            let release_ms =
+                compute_release_ms(clock, start_ms, &self.nodes[&parent], node, || self.has_timely_child(node));
             if release_ms > now_ms {
                 choice.next_release_ms = Some(release_ms.min(choice.next_release_ms.unwrap_or(u64::MAX)));
                 continue;
@@ -315,20 +316,33 @@ impl BlockTree {
         }
         ForkChoice { tip: best.block(), ..choice }
     }
+
+    /// Returns whether the first present witness of the next height has signed a child of `parent`.
+    fn has_timely_child(&self, parent: &TreeNode) -> bool {
+        let mut children = self.nodes.values().filter(|node| node.header().map(get_parent_ref) == Some(parent.block()));
+        children.any(|child| parent.absent_ranks.count_timeouts(child.witness_rank()) == 0)
+    }
 }
 
 /// A block is held back for as long as honest witnesses of its rank would have waited here, and while its timestamp is
 /// ahead of the local clock. Skipping the parent's best witness counts as further ranks.
 ///
-/// A block with a late ticket also waits until the next ranks could have signed a prompt candidate.
-fn compute_release_ms(clock: Clock, start_ms: u64, parent: &TreeNode, node: &TreeNode) -> u64 {
+/// A block with a late ticket also waits until the next ranks could have signed a prompt candidate. That ends
+/// once it `is_extended`, or the nodes that got the block before the candidate would stay on another fork.
+fn compute_release_ms(
+    clock: Clock,
+    start_ms: u64,
+    parent: &TreeNode,
+    node: &TreeNode,
+    is_extended: impl Fn() -> bool,
+) -> u64 {
     let timeout_ms = parent.state().pace().witness_timeout_ms;
     let used_witness = node.header().and_then(|header| header.parent_witness);
     let skipped_rank_count = used_witness.map_or(0, |used| used.rank.saturating_sub(parent.witness_rank()));
     let rank_release_ms = start_ms
         + (parent.absent_ranks.count_timeouts(node.witness_rank()) + u64::from(skipped_rank_count)) * timeout_ms;
     let ticket_release_ms = match parent.first_prompt_candidate_ms {
-        _ if !parent.is_ticket_late(node.ticket_order) => 0,
+        _ if !parent.is_ticket_late(node.ticket_order) || is_extended() => 0,
         Some(candidate_ms) => candidate_ms.max(start_ms) + LATE_BLOCK_HOLD_RANK_COUNT * timeout_ms,
         None => start_ms + parent.state().pace().prompt_window_ms,
     };

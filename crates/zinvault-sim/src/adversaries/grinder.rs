@@ -22,7 +22,7 @@ const VARIANT_COUNT: u64 = 16;
 const UNCHOSEN_ODDS: f64 = 0.2;
 
 /// As first witness it signs one of its own prompt tickets if it has any. Those blocks censor all records. Otherwise
-/// it collects the honest candidates, and uses a late ticket if none is prompt.
+/// it collects the honest candidates, and uses a late ticket if none is prompt or if it can extend that block itself.
 ///
 /// Among its options it takes the one whose challenge is best for its next ticket, or withholds its output so that the
 /// next rank draws again. If it has a prompt ticket for the next height, it shows the block first to its members, then
@@ -198,8 +198,10 @@ impl Actor for Grinder {
             (Step::PublishBlock(message), _) => {
                 return members.for_each(|member| world.publish_message(member, message.clone()));
             }
-            (Step::SignOwnBlock { is_late }, Some(turn)) if !is_late || turn.honest_candidates.is_empty() => {
-                self.choose_own_block(world, &turn.parent, is_late)
+            (Step::SignOwnBlock { is_late }, Some(turn)) => {
+                let is_uncontested = !is_late || turn.honest_candidates.is_empty();
+                let block = self.choose_own_block(world, &turn.parent, is_late);
+                block.filter(|block| is_uncontested || self.is_first_witness(world, &block.as_parent.state))
             }
             (Step::SignHonestCandidate, Some(turn)) => self.choose_honest_candidate(world, turn),
             _ => None,

@@ -1,11 +1,13 @@
 //! The choice among prompt tickets, and what a late ticket may win.
 
+use zinvault_ledger::records::OperatorAction;
 use zinvault_ledger::test_utils::{TestChain, derive_operator_id};
 use zinvault_ledger::transition::BuiltBlock;
 
 use super::probe::{Probe, build_candidate_message, get_block_ref};
 use super::witnessing::{start_witness, take_witnessed_hashes};
 use super::{OPERATOR_COUNT, WITNESS_TIMEOUT_MS, start_chain};
+use crate::Message;
 
 /// A parent with three children of different producers.
 struct Draw {
@@ -83,4 +85,27 @@ fn late_block_waits_for_the_next_ranks_while_a_prompt_candidate_exists_and_loses
     assert_eq!(probe.get_tip(), get_block_ref(&draw.late));
     probe.deliver_block(&draw.chain, &draw.second, 2);
     assert_eq!(probe.get_tip(), get_block_ref(&draw.second));
+}
+
+#[test]
+fn late_block_is_adopted_once_the_next_first_witness_extends_it() {
+    for (rank, is_adopted) in [(0, true), (1, false)] {
+        let mut draw = find_draw();
+        let mut probe = Probe::start(&draw.chain, Vec::new());
+        deliver_parent(&mut probe, &draw);
+        probe.deliver_block(&draw.chain, &draw.late, 0);
+        probe.deliver_message(&build_candidate_message(&draw.second));
+        draw.chain.adopt_block(&draw.late.applied);
+        // With a batch, the child need not wait for the idle delay, which is longer than the hold-back.
+        let batch = draw
+            .chain
+            .sign_operator_action(derive_operator_id(0), OperatorAction::ReportLinkDelay { link_delay_ms: 1 });
+        probe.deliver_message(&Message::Batch(batch.to_shared()));
+        let mut template = draw.chain.run_lottery();
+        template.timestamp_ms -= draw.chain.state.idle_exemption_ms();
+        let child = draw.chain.produce_block_from(template, vec![batch]);
+        probe.deliver_block(&draw.chain, &child, rank);
+        probe.advance_to(probe.now_ms + WITNESS_TIMEOUT_MS);
+        assert_eq!(probe.get_tip(), get_block_ref(if is_adopted { &child } else { &draw.parent }));
+    }
 }
