@@ -134,7 +134,8 @@ impl AppendChecks {
                         preseal,
                         positions,
                     };
-                    let timeout_ms = get_check_timeout_ms(context.parameters());
+                    // On a congested link, the ordinary check after a timeout would repeat bytes that are on their way.
+                    let timeout_ms = get_check_timeout_ms(context.parameters()).saturating_mul(2);
                     context.push_action(Action::RunAppendCheck { check, timeout_ms });
                     CheckStatus::Running
                 }

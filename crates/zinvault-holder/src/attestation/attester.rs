@@ -17,7 +17,7 @@ use zinvault_seal::Hash;
 
 use super::append_checks::AppendChecks;
 use super::samples::{MAX_ATTESTATION_POSITIONS, sample_new_chunks, sample_older_chunks};
-use super::{AppendCheck, PresealCheck, RootExtension, SealBatcher};
+use super::{AppendCheck, PresealCheck, RootExtension, SealBatcher, get_check_timeout_ms};
 use crate::Action;
 use crate::audit::{CheckFailure, SpotCheck, SpotCheckKind};
 use crate::context::Context;
@@ -110,6 +110,17 @@ fn find_replica<'a>(state: &'a State, own_id: &OperatorId, key: ReplicaKey) -> O
     Some((volume, volume.list_attestable_replicas().find(|replica| replica.operator_id == holder_id)?))
 }
 
+/// A standby needs the attestations of two holders. The third one checks it only if those do not come.
+fn is_spare_attester(context: &Context, (volume_id, sealer_id): ReplicaKey) -> bool {
+    context.tip().get_volume(volume_id).is_some_and(|volume| {
+        let standby_index = volume.standby_replicas.iter().position(|it| it.operator_id == sealer_id);
+        let spare = standby_index.and_then(|index| volume.holders().iter().cycle().nth(index));
+        spare.is_some_and(|holder| holder.operator_id == context.operator_id)
+            && volume.find_replica(&sealer_id).is_none()
+            && volume.holders().iter().all(Replica::is_in_good_standing)
+    })
+}
+
 fn is_recorded(replica: &Replica, version: &ReplicaVersion) -> bool {
     replica.unattested().iter().any(|record| record.version == *version)
 }
@@ -178,7 +189,10 @@ impl Attester {
         if candidates.iter().all(|candidate| candidate.version != version) {
             let block_count = context.tip().pace().count_blocks(context.parameters().release_blocks);
             let last_height = context.tip().height().saturating_add(block_count);
-            let status = CheckStatus::Waiting { start_ms: 0 };
+            let delay_ms = get_check_timeout_ms(context.parameters());
+            let status = CheckStatus::Waiting {
+                start_ms: if is_spare_attester(context, key) { context.add_delay(delay_ms) } else { 0 },
+            };
             candidates.push(Candidate {
                 version,
                 last_height,

@@ -5,6 +5,7 @@
 //! unless the operator has sent a batch in the same *slot*, because every node verifies every batch. See `journal/preseal-records.md`.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
 
 use zinvault_ledger::attestation::Attestation;
 use zinvault_ledger::batch::{Batch, MAX_BATCH_RECORDS, MAX_VOLUME_RECORDS, VerifiedBatch};
@@ -21,8 +22,8 @@ use crate::sealing::{NewRecord, Sealing, get_sealing_window_ms, sign_seal_batch}
 const ATTESTATION_SPACING_MS: u64 = 25;
 /// The same for records, which is 50 a second from standbys, and for bulk volumes. A record has until its attestations are made.
 const RECORD_SPACING_MS: u64 = 60;
-/// More volumes for filings than this add batches instead of delay.
-const MAX_SPACED_VOLUME_COUNT: u64 = 14;
+/// The volumes for filings that count. Shorter slots would gain nothing, and longer ones would delay the receipts.
+const SPACED_VOLUME_COUNTS: RangeInclusive<u64> = 8..=14;
 /// Keeps the spacing far below the timeouts of standbys and of releases.
 const MIN_BATCHES_PER_TIME_UNIT: u64 = 8;
 /// Spreads the slots of consecutive volumes.
@@ -165,9 +166,9 @@ impl SealBatcher {
         let compute_wait_ms = |(volume_id, is_attested): (VolumeId, bool)| {
             let is_bulk = tip.is_bulk_volume(volume_id);
             let volume_spacing_ms = if is_attested && !is_bulk { ATTESTATION_SPACING_MS } else { RECORD_SPACING_MS };
-            let max_count = if is_bulk { u64::MAX } else { MAX_SPACED_VOLUME_COUNT };
-            let spacing_ms =
-                (tip.count_required_volumes(is_bulk) as u64).min(max_count).saturating_mul(volume_spacing_ms);
+            let (min_count, max_count) = if is_bulk { 0..=u64::MAX } else { SPACED_VOLUME_COUNTS }.into_inner();
+            let volume_count = (tip.count_required_volumes(is_bulk) as u64).clamp(min_count, max_count);
+            let spacing_ms = volume_count.saturating_mul(volume_spacing_ms);
             let slot_ms = spacing_ms.min(context.time_unit_ms() / MIN_BATCHES_PER_TIME_UNIT);
             let offset_ms = u64::from(volume_id).wrapping_mul(SLOT_OFFSET_MS);
             slot_ms.saturating_sub(unix_ms.wrapping_add(offset_ms).checked_rem(slot_ms).unwrap_or(0))

@@ -107,19 +107,33 @@ fn standby_reports_the_loss_of_its_copy_and_stops_counting() {
 }
 
 #[test]
-fn holders_check_and_attest_the_record_of_a_standby() {
+fn two_holders_attest_the_record_of_a_standby_and_the_third_replaces_a_silent_one() {
+    assert_eq!(attest_standby([1, 2]), 0);
+    assert_eq!(attest_standby([0, 1]), 1);
+}
+
+/// Has the holders at `holder_indices` check a standby, and counts those that wait before they do.
+fn attest_standby(holder_indices: [usize; 2]) -> usize {
     let (mut viewed, volume_id, holder_ids, standby_id) = record_file();
     viewed.produce_block(vec![viewed.chain.sign_seals(standby_id, viewed.chain.build_standby_records(&standby_id))]);
-    let (mut holders, mut batches) = (viewed.start_holders(), Vec::new());
-    for holder_id in &holder_ids[..2] {
-        let holder = holders.get_mut(holder_id).unwrap();
-        let find_check = |action| if let Action::RunSpotCheck { check, .. } = action { Some(check) } else { None };
-        let mut checks = holder.take_actions().into_iter().filter_map(find_check);
+    let (mut holders, mut batches, mut waiting_count) = (viewed.start_holders(), Vec::new(), 0);
+    for index in holder_indices {
+        let holder = holders.get_mut(&holder_ids[index]).unwrap();
         let is_attestation = |check: &SpotCheck| matches!(check.kind, SpotCheckKind::Attestation { .. });
-        let check = checks.find(|check| check.holder_id == standby_id && is_attestation(check)).unwrap();
+        let find_check = |action| match action {
+            Action::RunSpotCheck { check, .. } if check.holder_id == standby_id && is_attestation(&check) => {
+                Some(check)
+            }
+            _ => None,
+        };
+        let check = holder.take_actions().into_iter().find_map(find_check).unwrap_or_else(|| {
+            waiting_count += 1;
+            holder.advance_time(viewed.chain.state.parameters().release_ms).into_iter().find_map(find_check).unwrap()
+        });
         batches.extend(list_batches(&holder.give_events([Event::SpotCheckFinished { check, result: Ok(()) }])));
         batches.extend(list_batches(&holder.advance_time(500)));
     }
     viewed.produce_block(batches);
     assert_eq!(viewed.chain.state.get_volume(volume_id).unwrap().standby_replicas[0].attested_chunk_count(), 40);
+    waiting_count
 }
