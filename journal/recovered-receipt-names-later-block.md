@@ -17,7 +17,8 @@ The first version let a repaired copy search the blocks only after it was stored
 node had a proof, and `history` failed for a few seconds. A repair now searches, or stores the ledger's proof, before it seals.
 
 The cost: between the failure of all holders and standbys and their suspension, a file that is older than the retained blocks has
-no receipt and no status. Its bytes stay readable. Nodes of fe01e26 still answer with the ledger's proof. A field in `Saved` for the previous saved
+no receipt. Its bytes stay readable, and a status asks for the ledger's proof by a route of its own, since it names no block. Nodes of fe01e26 still answer with the ledger's proof. A field in `Saved` for the previous saved
 length would let clients check that a proof is the first, and needs a new protocol version.
 
-Tests: `receipt_names_the_same_block_after_its_holders_are_destroyed`, `ledger_proof_replaces_a_first_one_only_without_its_block_and_its_holders`.
+Tests: `receipt_names_the_same_block_after_its_holders_are_destroyed`, `ledger_proof_replaces_a_first_one_only_without_its_block_and_its_holders`,
+`status_and_receipt_of_a_pruned_file_are_served_while_its_holders_are_down`.

@@ -17,6 +17,8 @@ use crate::{Client, ClientError, FileDigest, Progress};
 
 /// A holder that sent an invalid receipt is avoided in the next attempt, so this many reach an honest one.
 pub(crate) const RECEIPT_ATTEMPT_COUNT: usize = 3;
+/// The most unreachable volumes of one file for which a status asks other nodes.
+const MAX_RECOVERED_VOLUMES: usize = 4;
 
 /// A deal in a final block.
 #[derive(Debug, Clone)]
@@ -145,6 +147,27 @@ impl Client {
                 Err(_) if attempt_count < RECEIPT_ATTEMPT_COUNT => {}
                 result => return result.map(FileDeal::from),
             }
+        }
+    }
+
+    /// Like [`Client::find_deal`] for any account, and only for [`Client::get_deal_status`].
+    ///
+    /// While all copies of an old file are unreachable, only the ledger has a proof. It may name a later block than the
+    /// file's receipt, so it must not be handed out as one.
+    pub async fn find_status_deal(&self, file_id: FileId) -> Result<FileDeal, ClientError> {
+        let error = match self.find_deal(file_id, None).await {
+            Err(error @ ClientError::Unavailable(_)) => error,
+            result => return result,
+        };
+        let search = Box::pin(self.lookup.search_volumes(file_id, None, get_max_saved_count(None))).await;
+        let volume_ids =
+            search.failed_volumes.iter().map(|(location, _)| location.volume_id).take(MAX_RECOVERED_VOLUMES);
+        let results =
+            futures::future::join_all(volume_ids.map(|id| self.lookup.recover_saved_deals(file_id, id))).await;
+        let deals = results.into_iter().flatten().flatten().chain(search.deals);
+        match deals.max_by_key(FoundDeal::get_rank).map(|deal| deal.state) {
+            Some(DealState::Saved(receipt)) => receipt.verify(&self.proofs).await.map(FileDeal::from),
+            _ => Err(error),
         }
     }
 

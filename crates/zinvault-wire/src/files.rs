@@ -189,3 +189,8 @@ pub struct DealAddress {
 pub struct RecoverDealsRequest {
     pub queries: Vec<DealQuery>,
 }
+
+/// Like [`RecoverDealsRequest`], with the ledger's latest proofs where the node lacks the first ones. They show that a
+/// file is saved, but may name a later block than its receipt.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct RecoverStatusRequest(pub RecoverDealsRequest);

@@ -81,6 +81,7 @@ define_routes! {
     "/rpc/v1/recover-segment": RecoverSegmentRequest => Segment, 2;
     "/rpc/v1/deal-segment": DealSegmentRequest => SegmentResponse, 2;
     "/rpc/v1/recover-deals": RecoverDealsRequest => DealsResponse, 32;
+    "/rpc/v1/recover-status": RecoverStatusRequest => DealsResponse, 32;
     "/rpc/v1/history": HistoryRequest => HistoryResponse, 4;
     "/rpc/v1/chunk-proofs": ChunkProofRequest => Vec<zinvault_ledger::chunk_proof::ChunkProof>, 1;
     "/rpc/v1/state": StateRequest => StateResponse, 32;

@@ -17,7 +17,8 @@ use crate::term::has_most_of_term_left;
 use crate::time::get_current_time_ms;
 use crate::transport::{Batch, CallError, Hedge, Node};
 use crate::wire::{
-    ChainProofRequest, DealQuery, DealsRequest, DealsResponse, MAX_QUERY_DEALS, RecoverDealsRequest, StoredDeal,
+    ChainProofRequest, DealQuery, DealsRequest, DealsResponse, MAX_QUERY_DEALS, RecoverDealsRequest,
+    RecoverStatusRequest, StoredDeal,
 };
 
 const MAX_CONCURRENT_REQUESTS: usize = 64;
@@ -32,6 +33,8 @@ pub(super) struct HolderQuery {
     pub query: DealQuery,
     pub operator_ids: Vec<OperatorId>,
     pub min_height: Height,
+    /// Whether a recovered proof may name a later block than the file's receipt.
+    pub accepts_later_proof: bool,
 }
 
 /// The holders' answer to a [`HolderQuery`].
@@ -128,10 +131,10 @@ pub(super) async fn query_holders(
 ) {
     let mut batches_by_volume = BTreeMap::<_, Vec<_>>::new();
     for item in batch {
-        batches_by_volume.entry(item.0.query.volume_id).or_default().push(item);
+        batches_by_volume.entry((item.0.query.volume_id, item.0.accepts_later_proof)).or_default().push(item);
     }
     futures::stream::iter(batches_by_volume)
-        .for_each_concurrent(MAX_CONCURRENT_REQUESTS, |(volume_id, batch)| {
+        .for_each_concurrent(MAX_CONCURRENT_REQUESTS, |((volume_id, _), batch)| {
             query_volume(&light_client, &state, volume_id, batch)
         })
         .await;
@@ -144,6 +147,7 @@ async fn query_volume(
     batch: Batch<HolderQuery, VolumeDeals>,
 ) {
     let operator_ids: BTreeSet<_> = batch.iter().flat_map(|(item, _)| &item.operator_ids).copied().collect();
+    let accepts_later_proofs = batch.iter().all(|(item, _)| item.accepts_later_proof);
     let request = &DealsRequest {
         min_height: batch.iter().map(|(item, _)| item.min_height).max().unwrap_or(0),
         queries: batch.iter().map(|(item, _)| item.query).collect(),
@@ -190,9 +194,11 @@ async fn query_volume(
             return Ok(results);
         }
         let recovery = RecoverDealsRequest { queries: request.queries.clone() };
-        let Ok(response) = node.send_long_poll(&recovery, light_client.network.time_unit()).await else {
-            return Ok(results);
+        let response = match accepts_later_proofs {
+            true => node.send_long_poll(&RecoverStatusRequest(recovery), light_client.network.time_unit()).await,
+            false => node.send_long_poll(&recovery, light_client.network.time_unit()).await,
         };
+        let Ok(response) = response else { return Ok(results) };
         let recovered = parse_response(&node, &request.queries, response)?;
         Ok(Vec::from_iter(results.into_iter().zip(recovered).map(|(result, recovered)| result.or(recovered))))
     };

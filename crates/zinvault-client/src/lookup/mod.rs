@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use zinvault_ledger::deal::DealEntry;
-use zinvault_ledger::ids::{AccountId, FileId, Height};
+use zinvault_ledger::ids::{AccountId, FileId, Height, VolumeId};
 use zinvault_upload::MAX_LAG_BLOCKS;
 
 pub(crate) use holders::{DealState, FoundDeal, UnverifiedReceipt};
@@ -148,7 +148,11 @@ impl Lookup {
         let check_volume = |location: VolumeLocation| async move {
             let VolumeLocation { volume_id, operator_ids } = location.clone();
             let query = DealQuery { volume_id, file_id, account_id: Some(account_id) };
-            let error = match self.proof_batcher.run_query(HolderQuery { query, operator_ids, min_height }).await {
+            let error = match self
+                .proof_batcher
+                .run_query(HolderQuery { query, operator_ids, min_height, accepts_later_proof: false })
+                .await
+            {
                 Ok(entries) if entries.iter().all(|entry| Some(entry.expires_at_ms) <= max_expiry_ms) => return None,
                 Ok(_) => ClientError::Unavailable(format!(
                     "the holders of volume {volume_id} omit a deal for file {file_id}"
@@ -232,6 +236,24 @@ impl Lookup {
         min_height: Height,
     ) -> Result<VolumeDeals, ClientError> {
         let query = DealQuery { volume_id: location.volume_id, file_id, account_id };
-        self.holder_batcher.run_query(HolderQuery { query, operator_ids: location.operator_ids, min_height }).await
+        self.holder_batcher
+            .run_query(HolderQuery {
+                query,
+                operator_ids: location.operator_ids,
+                min_height,
+                accepts_later_proof: false,
+            })
+            .await
+    }
+
+    /// Asks nodes other than its holders for any proof that the file is saved in the volume.
+    pub async fn recover_saved_deals(
+        &self,
+        file_id: FileId,
+        volume_id: VolumeId,
+    ) -> Result<Vec<FoundDeal>, ClientError> {
+        let query = DealQuery { volume_id, file_id, account_id: None };
+        let query = HolderQuery { query, operator_ids: Vec::new(), min_height: 0, accepts_later_proof: true };
+        Ok(self.holder_batcher.run_query(query).await?.deals)
     }
 }

@@ -22,7 +22,7 @@ pub(super) async fn get_file_status(
 ) -> Result<Json<FileStatus>, WireError> {
     let uploads = services.uploads.list_uploads(&file_id);
     let receipts = uploads.iter().filter_map(|upload| upload.result.get()?.clone().ok());
-    let search = services.client.find_deal(file_id, None);
+    let search = services.client.find_status_deal(file_id);
     let deal = match receipts.rev().find(|receipt| receipt.entry().expires_at_ms > get_current_time_ms()) {
         Some(receipt) => {
             let timeout = RENEWAL_SEARCH_TIME_UNITS * services.client.network().time_unit();

@@ -16,25 +16,26 @@ const MAX_BLOCK_READS: usize = 1024;
 /// Finds the proofs of one volume's first receipts, and reads each block once.
 pub(super) struct FirstProofs {
     volume_id: VolumeId,
-    /// Whether no holder is expected to return with the first proofs, so that the ledger's may replace them.
-    are_holders_lost: bool,
+    /// Whether the ledger's proofs may replace the first ones.
+    allows_replacement: bool,
     /// `None` for a block that the node lacks.
     proofs_by_height: BTreeMap<Height, Option<Vec<SavedProof>>>,
 }
 
 impl FirstProofs {
-    /// A ledger that `is_stalled` cannot record the loss of a copy, so its holders count as lost too.
-    pub fn new(volume: &Volume, is_stalled: bool) -> Self {
-        let are_holders_lost = is_stalled || volume.count_good_copies() == 0;
-        Self { volume_id: volume.id, are_holders_lost, proofs_by_height: BTreeMap::new() }
+    /// The ledger's proofs may replace the first ones once no holder is expected to return, or if `is_forced`: for a
+    /// status, and while a stalled ledger cannot record the loss of a copy.
+    pub fn new(volume: &Volume, is_forced: bool) -> Self {
+        let allows_replacement = is_forced || volume.count_good_copies() == 0;
+        Self { volume_id: volume.id, allows_replacement, proofs_by_height: BTreeMap::new() }
     }
 
     /// Returns `ledger_proof` if it may replace a first proof that this node cannot supply.
     pub fn get_replacement(&self, ledger_proof: &SavedProof) -> Option<SavedProof> {
-        self.are_holders_lost.then(|| ledger_proof.clone())
+        self.allows_replacement.then(|| ledger_proof.clone())
     }
 
-    /// Returns the first proof that covers `entry`. Without its blocks, that is `ledger_proof` if the holders are lost.
+    /// Returns the first proof that covers `entry`. Without its blocks, that is `ledger_proof` if it may replace it.
     ///
     /// `read_proofs` returns the proofs of all volumes in the final block at a height.
     pub fn select_proof(
@@ -88,10 +89,10 @@ mod tests {
         // No copy covers this volume.
         let mut lost_volume = volume.clone();
         lost_volume.saved_prefix.chunk_count += 1;
-        for (volume, is_stalled, expected_without_blocks) in
+        for (volume, is_forced, expected_without_blocks) in
             [(volume, false, None), (volume, true, Some(ledger_proof)), (&lost_volume, false, Some(ledger_proof))]
         {
-            let create_selector = || FirstProofs::new(volume, is_stalled);
+            let create_selector = || FirstProofs::new(volume, is_forced);
             assert_eq!(create_selector().select_proof(&entry, ledger_proof, read_proofs).as_ref(), Some(&first_proof));
             assert_eq!(
                 create_selector().select_proof(&entry, ledger_proof, |_| None).as_ref(),

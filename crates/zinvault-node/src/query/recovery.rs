@@ -174,6 +174,7 @@ pub(super) async fn handle_segment(
 pub(super) async fn handle_deals(
     service: Arc<QueryService>,
     request: RecoverDealsRequest,
+    accepts_later_proofs: bool,
 ) -> Result<DealsResponse, WireError> {
     check_batch_length("queries", &request.queries)?;
     let Some(&DealQuery { volume_id, .. }) = request.queries.first() else { return Ok(DealsResponse::default()) };
@@ -195,7 +196,7 @@ pub(super) async fn handle_deals(
     let queries = Arc::new(service.run_query(look_up).await?);
     let mut response = DealsResponse { saved_proofs: Vec::new(), results: vec![None; queries.len()] };
     let is_stalled = service.context.stall_probe.get_reachable_ids(view.finalized.block.height).is_some();
-    let mut first_proofs = FirstProofs::new(volume, is_stalled);
+    let mut first_proofs = FirstProofs::new(volume, accepts_later_proofs || is_stalled);
     for (deal_indices, saved_proof) in list_saved_proofs(volume) {
         if !queries.iter().flat_map(|(_, indices)| indices).any(|index| deal_indices.contains(index)) {
             continue;

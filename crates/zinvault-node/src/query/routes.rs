@@ -62,7 +62,10 @@ pub(super) fn build_router() -> Router<Service> {
         .route_request(recovery::handle_owner_segment)
         .route_request(|service, request| handle_deal_segment(service, request, Reader::Public))
         .route_request(handle_owner_deal_segment)
-        .route_request(recovery::handle_deals)
+        .route_request(|service, request| recovery::handle_deals(service, request, false))
+        .route_request(|service, zinvault_wire::RecoverStatusRequest(request)| {
+            recovery::handle_deals(service, request, true)
+        })
         .route_request(handle_history)
         .route_request(|service, request| handle_chunk_proofs(service, request, Reader::Public))
         .route_request(handle_owner_chunk_proofs)

@@ -25,15 +25,55 @@ fn wait_for_event(devnet: &Devnet, file_id: &str, is_expected: impl Fn(&Value) -
     poll_until(devnet.get_intervals(200), find_events).expect("the history lacks the expected event")
 }
 
-#[test]
-fn file_receipt_and_history_are_served_after_every_node_has_pruned_their_blocks() {
-    let mut devnet = Devnet::start(OPTIONS);
+/// Starts a network whose nodes keep no block below their last snapshot.
+fn start_pruning_network(options: &str) -> Devnet {
+    let mut devnet = Devnet::start(options);
     for node in &devnet.cluster.nodes {
         let mut config = NodeConfig::read_file(&node.config).unwrap();
         (config.storage.archive, config.storage.retained_block_count) = (false, std::num::NonZeroU64::MIN);
         write_toml_file(&node.config, &config).unwrap();
     }
     devnet.resume_network();
+    devnet
+}
+
+/// The deadline keeps the ledger from recording the loss of the holders.
+#[test]
+#[should_panic(expected = "known issue: no receipt while all copies of a pruned file are unreachable")]
+fn status_and_receipt_of_a_pruned_file_are_served_while_its_holders_are_down() {
+    let mut devnet = start_pruning_network(&format!(
+        "{} --set standby_count=0 --set volume_bytes=10000 --set parity_wait_ms=2000 --set deadline_ms=600000",
+        OPTIONS.replace("--operators 9", "--operators 10")
+    ));
+    // Each file fills a volume, and four volumes are worth their shards.
+    let [receipt, ..] = [1, 2, 3, 4].map(|seed| devnet.save_file(&generate_content(seed, 20_000)));
+    let (file_id, holders) = (receipt["file_id"].as_str().unwrap(), devnet.list_holders(&receipt));
+    let survivors = Vec::from_iter((0..devnet.cluster.nodes.len()).filter(|index| !holders.contains(index)));
+    let block_path = format!("/v1/blocks/{}", devnet.get_tip_height(survivors[0]));
+    let is_pruned = |index: &usize| devnet.get_node_json(*index, &block_path).is_some_and(|it| it["pruned"] == true);
+    wait_until("the parity is final", devnet.get_intervals(300), || {
+        devnet.get_file_status(file_id)["protection"] == "parity"
+    });
+    wait_until("the file's blocks are pruned", devnet.get_intervals(400), || survivors.iter().all(is_pruned));
+    // No node may answer from its memory.
+    devnet.kill_nodes(&[&holders[..], &survivors].concat());
+    devnet.restart_nodes(&survivors);
+
+    let (config, output_path) = (&devnet.cluster.clients[1].config, devnet.get_path("exported.json"));
+    wait_until("the status says that the file is saved", devnet.get_intervals(200), || {
+        let output = build_command(&[&"status", &file_id, &"--config", config]).output().unwrap();
+        serde_json::from_slice::<Value>(&output.stdout).is_ok_and(|status| status["state"] == "saved")
+    });
+    let mut command = build_command(&[&"export-receipt", &file_id, &"--config", config, &"--output", &output_path]);
+    let is_exported = command.output().unwrap().status.success();
+    assert!(is_exported, "known issue: no receipt while all copies of a pruned file are unreachable");
+    let exported: Value = serde_json::from_slice(&std::fs::read(&output_path).unwrap()).unwrap();
+    assert_eq!(exported["block_hash"], receipt["block_hash"]);
+}
+
+#[test]
+fn file_receipt_and_history_are_served_after_every_node_has_pruned_their_blocks() {
+    let mut devnet = start_pruning_network(OPTIONS);
     let content = generate_content(1, 20_000);
     let receipt = devnet.save_file(&content);
     let (file_id, holders) = (receipt["file_id"].as_str().unwrap(), devnet.list_holders(&receipt));

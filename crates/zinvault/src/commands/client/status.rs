@@ -28,7 +28,7 @@ pub async fn show_status(arguments: StatusArguments, output: Output) -> Result<(
     let operation = arguments.config.run_with_client(async |client, config| match &arguments.source {
         Some(source) => {
             let file_id = resolve_file_id(client, config, source).await?;
-            let status = client.get_deal_status(&client.find_deal(file_id, None).await?).await?;
+            let status = client.get_deal_status(&client.find_status_deal(file_id).await?).await?;
             output.print_result(&status, format_file_status(&status))
         }
         None => {
