@@ -1,8 +1,8 @@
 //! Decides when an operator's seal records and attestations leave.
 //!
-//! A receipt's k blocks count from the block of its last seal record, so a holder's record of an upload without a
-//! preseal leaves at once. Everything else only has to be final when those blocks have passed. It leaves at once too
-//! unless the operator has sent a batch in the same *slot*, because every node verifies every batch. See `journal/preseal-records.md`.
+//! Every node verifies every batch, so an operator sends at most one in each *slot*. Slots are short for attestations, and
+//! for a holder's record of deals without a preseal, from which their k blocks count. Other records have until their
+//! attestations are made. See `journal/preseal-records.md`.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
@@ -18,9 +18,9 @@ use crate::Action;
 use crate::context::Context;
 use crate::sealing::{NewRecord, Sealing, get_sealing_window_ms, sign_seal_batch};
 
-/// The length of a slot for attestations, for each active volume. That is 120 batches a second in the network.
+/// The length of a short slot, for each active volume. That is 120 batches a second in the network.
 const ATTESTATION_SPACING_MS: u64 = 25;
-/// The same for records, which is 50 a second from standbys, and for bulk volumes. A record has until its attestations are made.
+/// The same for records, which is 50 a second from standbys, and for bulk volumes.
 const RECORD_SPACING_MS: u64 = 60;
 /// The volumes for filings that count. Shorter slots would gain nothing, and longer ones would delay the receipts.
 const SPACED_VOLUME_COUNTS: RangeInclusive<u64> = 8..=14;
@@ -28,7 +28,7 @@ const SPACED_VOLUME_COUNTS: RangeInclusive<u64> = 8..=14;
 const MIN_BATCHES_PER_TIME_UNIT: u64 = 8;
 /// Spreads the slots of consecutive volumes.
 const SLOT_OFFSET_MS: u64 = 113;
-/// A batch that is due waits at most this fraction of the sealing window for a record that would leave at once.
+/// A batch that is due waits at most this fraction of the sealing window for an urgent record.
 const GROUPING_DIVISOR: u64 = 2;
 /// A node whose inputs wait spaces its batches by this multiple of their delay, so that it causes less work.
 const QUEUE_DELAY_FACTOR: u64 = 8;
@@ -144,7 +144,7 @@ impl SealBatcher {
             return;
         }
         let slot_start_ms = self.submission_ms.map_or(0, |time_ms| self.compute_next_slot_ms(context, time_ms));
-        if !self.is_urgent && !context.is_due(slot_start_ms) {
+        if !context.is_due(slot_start_ms) {
             return;
         }
         let due_ms = *self.due_ms.get_or_insert(context.now_ms);
@@ -163,9 +163,10 @@ impl SealBatcher {
     fn compute_next_slot_ms(&self, context: &Context, submission_ms: u64) -> u64 {
         let (tip, unix_ms) = (context.tip(), submission_ms.wrapping_add(context.unix_offset_ms));
         let attested_ids = self.attestations.iter().map(|attestation| (attestation.volume_id, !self.was_urgent));
-        let compute_wait_ms = |(volume_id, is_attested): (VolumeId, bool)| {
+        let compute_wait_ms = |(volume_id, has_short_slots): (VolumeId, bool)| {
             let is_bulk = tip.is_bulk_volume(volume_id);
-            let volume_spacing_ms = if is_attested && !is_bulk { ATTESTATION_SPACING_MS } else { RECORD_SPACING_MS };
+            let volume_spacing_ms =
+                if self.is_urgent || has_short_slots && !is_bulk { ATTESTATION_SPACING_MS } else { RECORD_SPACING_MS };
             let (min_count, max_count) = if is_bulk { 0..=u64::MAX } else { SPACED_VOLUME_COUNTS }.into_inner();
             let volume_count = (tip.count_required_volumes(is_bulk) as u64).clamp(min_count, max_count);
             let spacing_ms = volume_count.saturating_mul(volume_spacing_ms);
@@ -175,7 +176,7 @@ impl SealBatcher {
         };
         let wait_ms = self.records.keys().map(|id| (*id, false)).chain(attested_ids).map(compute_wait_ms).min();
         let overload_ms = context.view.queue_delay_ms.saturating_mul(QUEUE_DELAY_FACTOR).min(MAX_OVERLOAD_SPACING_MS);
-        submission_ms.saturating_add(wait_ms.unwrap_or(0).max(overload_ms))
+        submission_ms.saturating_add(wait_ms.unwrap_or(0).max(if self.is_urgent { 0 } else { overload_ms }))
     }
 
     fn submit_batches(&mut self, context: &mut Context) {

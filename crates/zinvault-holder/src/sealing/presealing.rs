@@ -7,8 +7,9 @@ use zinvault_consensus::ChainView;
 use zinvault_ledger::ids::{CHUNK_BYTES, VolumeId};
 use zinvault_ledger::parameters::Parameters;
 
-/// About what a preseal saves. See `journal/preseal-records.md`.
-const PRESEAL_TIMEOUT_MS: u64 = 300;
+/// Waiting is always faster than a later record, which needs the same sealing. The limit keeps an offer within the time
+/// after which its volume pauses. See `journal/preseal-records.md`.
+const PRESEAL_TIMEOUT_MS: u64 = 900;
 /// With tickets of up to this many bytes a block, sealing them a second time costs little.
 const MAX_RESEALED_BYTES: u64 = 512 << 10;
 

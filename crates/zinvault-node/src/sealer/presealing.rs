@@ -78,6 +78,10 @@ impl PresealedPieces {
         }
     }
 
+    pub fn is_sealed(&self, id: &PieceId) -> bool {
+        self.pieces.get(id).is_some_and(|piece| piece.sealed.is_some())
+    }
+
     /// Removes a piece, and returns its chunks if they are sealed.
     pub fn take_piece(&mut self, id: &PieceId) -> Option<SealedChunks> {
         let piece = self.pieces.remove(id)?;

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::Either;
 use zinvault_holder::sealing::WorkClass;
 use zinvault_ledger::preseal::PRESEALING_SALT;
 use zinvault_seal::{CHUNK_LENGTH, Chunk, Hash};
@@ -12,7 +13,7 @@ use zinvault_store::StoreResult;
 use zinvault_store::replica::{SealedChunks, VersionWriter};
 
 use super::Sealer;
-use super::part::Part;
+use super::part::{PART_CHUNK_COUNT, Part};
 use super::presealing::{PIECE_CHUNK_COUNT, PIECE_LENGTH};
 use super::sealing_plan::{PlannedSegment, SegmentSource};
 
@@ -70,7 +71,7 @@ enum Piece {
 
 impl WorkUnit {
     /// Queues the work of reading the local segments, and of sealing under `salt` all that is neither reused nor
-    /// presealed. It needs no polling.
+    /// presealed. It needs at most one poll.
     pub fn start_sealing(
         mut self,
         sealer: &Arc<Sealer>,
@@ -78,14 +79,24 @@ impl WorkUnit {
         salt: Hash,
     ) -> impl Future<Output = anyhow::Result<SealedUnit>> + use<> {
         let shared = sealer.clone();
-        let loading = sealer.pool.submit_work(class, move || {
+        // A presealed upload has little left but its tickets, which must be as prompt as those of a refresh.
+        let is_prompt = class == WorkClass::Upload && self.is_presealed(sealer);
+        let load_unit = move || {
             let (parts, pieces) = self.load_parts(&shared)?;
+            let seals_inline = is_prompt && parts.iter().map(Part::count_chunks).sum::<usize>() <= PART_CHUNK_COUNT;
             let parts = parts.into_iter().map(|part| {
                 let sealer = shared.clone();
-                shared.pool.submit_work(class, move || part.seal(&sealer, salt))
+                match seals_inline {
+                    true => Either::Left(std::future::ready(part.seal(&sealer, salt))),
+                    false => Either::Right(shared.pool.submit_work(class, move || part.seal(&sealer, salt))),
+                }
             });
             StoreResult::Ok((Vec::from_iter(parts), pieces, self))
-        });
+        };
+        let loading = match is_prompt {
+            true => Either::Left(crate::run_blocking(load_unit)),
+            false => Either::Right(sealer.pool.submit_work(class, load_unit)),
+        };
         async move {
             let (parts, pieces, unit) = loading.await?;
             // The last part usually ends last, so this task wakes about once.
@@ -96,6 +107,13 @@ impl WorkUnit {
             sealed_parts.reverse();
             Ok(SealedUnit::new(unit, salt, &pieces, &sealed_parts))
         }
+    }
+
+    /// Returns whether the unit's last piece is presealed, and so probably all of them.
+    fn is_presealed(&self, sealer: &Sealer) -> bool {
+        let last = &self.plan[self.segment_indices.end - 1];
+        let piece_id = list_pieces(last).last().map(|indices| (last.entry.compute_deal_id(), indices.start));
+        piece_id.is_some_and(|id| sealer.presealed_pieces.lock().is_sealed(&id))
     }
 
     fn load_parts(&mut self, sealer: &Sealer) -> StoreResult<(Vec<Part>, Vec<Piece>)> {
