@@ -1,0 +1,60 @@
+# Seals in the block of their deals
+
+## Problem
+
+On 1,000 nodes, `Saved` came 1.36 s after the deal's block, and the k blocks counted from a seal record that came two blocks after it.
+Sealing was not the cause, since [nearly all of it preceded the block](sealing-on-arrival.md). These steps ran in sequence:
+
+| from the three acknowledgements to | one-way delays | block inclusions | syncs | timers |
+| --- | --- | --- | --- | --- |
+| the deal's block at the holders | 1 to the producer, 2 for the block | 1 | | |
+| the block of the last seal record | 1 and 2 again | 1, which the next block nearly always missed | 2 | grouping, up to 0.2 s |
+| `Saved` | 3 direct ones, from the second sync; then 1 and 2 | 1 | | the holder's next record; for a standby, the block of its previous batch |
+
+Now the second row is gone, and the third has [two direct delays](early-checks.md), which start at the deal's block.
+
+## Options
+
+| option | result |
+| --- | --- |
+| The entry holder orders the batches, and the holders store and record versions before the block | Not built. A skipped or reordered batch voids every later root, and so do the tickets |
+| Seal at the candidate instead of the block | Not built. It gains one block of two, and each rival candidate costs a commit |
+| Count from the acknowledgements as they are | Rejected. They state no sealed copy, so the k blocks would lie above no record of one |
+| A root for each file in the acknowledgement | 96 bytes more for each deal, on every node (calculated) |
+| **One root for each acknowledgement, checked with the attestation's samples** | Chosen. A leaf belongs to one chunk of one copy, so any path to the root proves that it was known. Skipped deals and reorgs change nothing |
+
+A preseal only dates a seal. `Saved` still needs the synced copies, their attested records and the standbys, and its block must be final. What is given up:
+the records of the *stored* roots are final, but need not lie under k blocks. Those roots differ from the presealed copy in 32 tickets a block.
+
+Three details were needed for soundness:
+
+- A `Saved` also proves the earlier deals of its volume. Its seals therefore extend the previous ones, and are never lower. One deal without a preseal delays the next two or three blocks' deals too.
+- A ticket's stored leaf is not its presealed one. The attester decodes such a sample and seals it under the zero salt, which takes it 40 µs with IFMA (calculated).
+- A holder could announce many versions to get new samples for one false root. Only the first check of an append covers its preseal.
+
+## Batches
+
+Faster blocks would have raised the holders' batches with the block rate. Records of presealed deals are not urgent, so an operator now sends one batch in each slot, and a batch may
+have several records of a volume. With only the last record, the attestations of the earlier versions were useless. A volume's sealers share their slots by their clocks,
+because its deals wait for the last of them: the mean wait is half a slot instead of three quarters (calculated).
+
+One record for all of a volume's sealers was not built. It adds a direct delay to the collector, and every node would still verify each sealer's signature.
+
+## Results
+
+RESULTS
+
+## What failed
+
+- **A timeout of 0.3 s for the root.** On 1,000 nodes whose hosts lost 23% of their time to other tenants (commit a2bfc6f6), only 27% of the first host's uploads were presealed. The others paid the wait
+  and the old path, and their urgent records raised the batches to 388 a second. The guess had been that a wait should not exceed what it saves. But the record needs the same sealing, so waiting
+  to the end is always faster. The limit is now 0.9 s, and urgent records keep to the slots. That was not measured again at this size.
+- **An empty file** had no presealed piece, and voided the root of its whole batch.
+- **A root without its leaf count** let a holder choose how to cut the tree. Limiting an early check to four roots avoided that, but excluded a tenth of the appends.
+
+## What stands in the way
+
+- **Fresh uploads won 1% of the blocks** in that run, against 1.9% for the earlier protocol on the same hosts, and 4.2% on hosts with spare CPU. A fresh ticket needs a record of a synced version, a refresh ticket nothing,
+  and version 5's lottery leaves about 30 ms. A presealed unit now seals its tickets outside the sealing queue. The remedy that remains is a ticket that needs no record, like a refresh ticket. Then nothing but honesty makes a holder store it.
+- **The acknowledgement waits for sealing**, about 40 ms for a batch of the peak on one core with IFMA, and 230 ms without (calculated). Files above 4 MiB and migrations have no preseals.
+- **An attestation takes two blocks** to be recorded, about as long as the check itself.
