@@ -1,7 +1,7 @@
 //! Decides when an operator's seal records and attestations leave.
 //!
-//! Every node verifies every batch, so an operator sends at most one in each *slot*. Slots are short for attestations, and
-//! for a holder's record of deals without a preseal, from which their k blocks count. Other records have until their
+//! Every node verifies every batch, so each one starts a *slot* in which its operator sends no other. Slots are short for
+//! attestations, and for a holder's record of deals without a preseal, from which their k blocks count. Other records have until their
 //! attestations are made. See `journal/preseal-records.md`.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -19,15 +19,13 @@ use crate::context::Context;
 use crate::sealing::{NewRecord, Sealing, get_sealing_window_ms, sign_seal_batch};
 
 /// The length of a short slot, for each active volume. That is 120 batches a second in the network.
-const ATTESTATION_SPACING_MS: u64 = 25;
+const SHORT_SLOT_MS: u64 = 25;
 /// The same for records, which is 50 a second from standbys, and for bulk volumes.
-const RECORD_SPACING_MS: u64 = 60;
+const LONG_SLOT_MS: u64 = 60;
 /// The volumes for filings that count. Shorter slots would gain nothing, and longer ones would delay the receipts.
-const SPACED_VOLUME_COUNTS: RangeInclusive<u64> = 8..=14;
-/// Keeps the spacing far below the timeouts of standbys and of releases.
+const SLOT_VOLUME_COUNTS: RangeInclusive<u64> = 8..=14;
+/// Keeps a slot far below the timeouts of standbys and of releases.
 const MIN_BATCHES_PER_TIME_UNIT: u64 = 8;
-/// Spreads the slots of consecutive volumes.
-const SLOT_OFFSET_MS: u64 = 113;
 /// A batch that is due waits at most this fraction of the sealing window for an urgent record.
 const GROUPING_DIVISOR: u64 = 2;
 /// A node whose inputs wait spaces its batches by this multiple of their delay, so that it causes less work.
@@ -143,7 +141,8 @@ impl SealBatcher {
         if self.records.is_empty() && self.attestations.is_empty() {
             return;
         }
-        let slot_start_ms = self.submission_ms.map_or(0, |time_ms| self.compute_next_slot_ms(context, time_ms));
+        let slot_start_ms =
+            self.submission_ms.map_or(0, |time_ms| time_ms.saturating_add(self.compute_slot_ms(context)));
         if !context.is_due(slot_start_ms) {
             return;
         }
@@ -157,26 +156,21 @@ impl SealBatcher {
         }
     }
 
-    /// Computes the start of the first slot after `submission_ms` in which some waiting record or attestation may leave.
-    ///
-    /// A volume's sealers have the same slots if their clocks agree. Its deals wait for the last of their batches.
-    fn compute_next_slot_ms(&self, context: &Context, submission_ms: u64) -> u64 {
-        let (tip, unix_ms) = (context.tip(), submission_ms.wrapping_add(context.unix_offset_ms));
+    /// Computes the shortest slot among those of the waiting records and attestations.
+    fn compute_slot_ms(&self, context: &Context) -> u64 {
+        let tip = context.tip();
         let attested_ids = self.attestations.iter().map(|attestation| (attestation.volume_id, !self.was_urgent));
-        let compute_wait_ms = |(volume_id, has_short_slots): (VolumeId, bool)| {
+        let compute_volume_slot_ms = |(volume_id, has_short_slots): (VolumeId, bool)| {
             let is_bulk = tip.is_bulk_volume(volume_id);
-            let volume_spacing_ms =
-                if self.is_urgent || has_short_slots && !is_bulk { ATTESTATION_SPACING_MS } else { RECORD_SPACING_MS };
-            let (min_count, max_count) = if is_bulk { 0..=u64::MAX } else { SPACED_VOLUME_COUNTS }.into_inner();
+            let is_short = self.is_urgent || has_short_slots && !is_bulk;
+            let (min_count, max_count) = if is_bulk { 0..=u64::MAX } else { SLOT_VOLUME_COUNTS }.into_inner();
             let volume_count = (tip.count_required_volumes(is_bulk) as u64).clamp(min_count, max_count);
-            let spacing_ms = volume_count.saturating_mul(volume_spacing_ms);
-            let slot_ms = spacing_ms.min(context.time_unit_ms() / MIN_BATCHES_PER_TIME_UNIT);
-            let offset_ms = u64::from(volume_id).wrapping_mul(SLOT_OFFSET_MS);
-            slot_ms.saturating_sub(unix_ms.wrapping_add(offset_ms).checked_rem(slot_ms).unwrap_or(0))
+            volume_count.saturating_mul(if is_short { SHORT_SLOT_MS } else { LONG_SLOT_MS })
         };
-        let wait_ms = self.records.keys().map(|id| (*id, false)).chain(attested_ids).map(compute_wait_ms).min();
+        let slot_ms = self.records.keys().map(|id| (*id, false)).chain(attested_ids).map(compute_volume_slot_ms).min();
         let overload_ms = context.view.queue_delay_ms.saturating_mul(QUEUE_DELAY_FACTOR).min(MAX_OVERLOAD_SPACING_MS);
-        submission_ms.saturating_add(wait_ms.unwrap_or(0).max(if self.is_urgent { 0 } else { overload_ms }))
+        let slot_ms = slot_ms.unwrap_or(0).min(context.time_unit_ms() / MIN_BATCHES_PER_TIME_UNIT);
+        if self.is_urgent { slot_ms } else { slot_ms.max(overload_ms) }
     }
 
     fn submit_batches(&mut self, context: &mut Context) {
