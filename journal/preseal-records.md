@@ -35,20 +35,35 @@ Three details were needed for soundness:
 ## Batches
 
 Faster blocks would have raised the holders' batches with the block rate. Records of presealed deals are not urgent, so an operator now sends one batch in each slot, and a batch may
-have several records of a volume. With only the last record, the attestations of the earlier versions were useless. A volume's sealers share their slots by their clocks,
-because its deals wait for the last of them: the mean wait is half a slot instead of three quarters (calculated).
+have several records of a volume. With only the last record, the attestations of the earlier versions were useless.
 
 One record for all of a volume's sealers was not built. It adds a direct delay to the collector, and every node would still verify each sealer's signature.
 
 ## Results
 
-RESULTS
+Simulated with 40 operators and 10,000 files of 280 KB a minute for 30 s, one seed each, at version 5's pace and before its tickets lagged. Each row lacks one change, by `preseal-records-switches.patch` on the commit "Wait longer for preseals".
+A cell has the receipts' p50 / p99 and the mean time from the deal's block to `Saved`, in seconds, and then the batches a second. Differences under 0.05 s, or 0.5 s on slow links, are noise.
+
+| | 0 to 200 ms, independent | 0 to 200 ms, sphere | 0 to 2 s, independent |
+| --- | --- | --- | --- |
+| all changes | 2.26 / 2.93; 0.84; 221 | 3.43 / 4.02; 1.17; 196 | 9.8 / 15.3; 4.7; 158 |
+| without preseals, and so without early checks | 2.44 / 3.09; 0.93; 208 | 3.90 / 4.55; 1.29; 191 | 10.7 / 16.9; 5.0; 129 |
+| without early checks | 2.32 / 2.97; 0.92; 217 | 3.51 / 4.20; 1.29; 198 | 10.1 / 18.7; 5.0; 142 |
+| without slots | 2.23 / 2.85; 0.75; 587 | 3.39 / 3.94; 1.08; 389 | 9.6 / 14.0; 4.5; 185 |
+| three holders check each standby | 2.25 / 2.96; 0.81; 219 | 3.40 / 4.03; 1.15; 199 | 9.6 / 14.5; 4.5; 150 |
+| without the limit of six deal batches in a round trip | | | 10.8 / 26.6; 5.3; 171 |
+| **slots start with each batch, as landed** | 2.28 / 2.92; 0.86; 175 | 3.41 / 4.09; 1.20; 158 | 10.2 / 16.7; 5.2; 122 |
+
+The last seal follows the deal by 0.02 blocks on average, instead of 1.9 (sphere: 2.5). Checking a standby from two holders saves only 4% of a node's bytes, and costs up to 0.03 s.
+The other rows had slots that a volume's sealers shared by their clocks, so that its deals would wait half a slot for the last of them instead of three quarters. That took a quarter more batches.
+
 
 ## What failed
 
 - **A timeout of 0.3 s for the root.** On 1,000 nodes whose hosts lost 23% of their time to other tenants (commit a2bfc6f6), only 27% of the first host's uploads were presealed. The others paid the wait
   and the old path, and their urgent records raised the batches to 388 a second. The guess had been that a wait should not exceed what it saves. But the record needs the same sealing, so waiting
   to the end is always faster. The limit is now 0.9 s, and urgent records keep to the slots. That was not measured again at this size.
+- **A burst on sealers with a 16th of their declared rate** released deals in three of five simulated seeds, and in one without preseals. Each time a single sealer of the volume was late, which the [rule for overloads](burst-releases-deals.md) did not cover.
 - **An empty file** had no presealed piece, and voided the root of its whole batch.
 - **A root without its leaf count** let a holder choose how to cut the tree. Limiting an early check to four roots avoided that, but excluded a tenth of the appends.
 
