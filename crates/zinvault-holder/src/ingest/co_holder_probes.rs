@@ -14,6 +14,7 @@ use super::late_volumes::LateVolumes;
 use super::probed_peer::{
     HolderCondition, MIN_REPORT_MS, PROBE_INTERVAL_MS, ProbeResult, ProbedPeer, SILENCE_MARGIN_MS, get_probe_timeout_ms,
 };
+use super::quorum_contact::QuorumContact;
 use crate::Action;
 use crate::context::Context;
 
@@ -38,8 +39,6 @@ const NOISE_MS: u64 = 100;
 const LATE_NETWORK_DELAY_MS: u64 = 500;
 /// The common delay is forgotten with this time constant.
 const COMMON_DELAY_DECAY_MS: u64 = 4_000;
-/// A shorter partition leaves the connections open.
-const MIN_PARTITION_MS: u64 = 7_500;
 /// With fewer assignable operators, new volumes would get the slow one again.
 pub(super) const MIN_OPERATOR_COUNT: usize = REPLICA_COUNT + 3;
 
@@ -62,10 +61,7 @@ pub(super) struct CoHolderProbes {
     late_sealers: Vec<(VolumeId, OperatorId)>,
     /// The tip for which those and the flags below were computed.
     tip_height: Height,
-    /// The last final height, and since when.
-    finality: (Height, u64),
-    /// When a stall of finality may next make this holder forget what the probes have shown.
-    next_restart_ms: u64,
+    pub quorum: QuorumContact,
     has_spare_operators: bool,
     can_avoid_slow_holders: bool,
     /// Whether about half as many volumes as are open have been lost recently. That bounds the releases of an overload.
@@ -115,8 +111,8 @@ impl CoHolderProbes {
             (self.peers, self.volumes, self.tip_height) = Default::default();
             return Findings::default();
         }
-        if self.finality.0 != context.view.finalized.block.height {
-            self.handle_final_block(context);
+        if self.quorum.handle_view(context) {
+            self.peers.iter_mut().for_each(|(id, peer)| *peer = ProbedPeer::new(context, id));
         }
         if std::mem::replace(&mut self.tip_height, context.tip().height()) != context.tip().height() {
             self.handle_tip(context);
@@ -160,17 +156,6 @@ impl CoHolderProbes {
         self.last_assessment_ms.saturating_add(1).next_multiple_of(PROBE_INTERVAL_MS)
     }
 
-    fn handle_final_block(&mut self, context: &Context) {
-        let (_, previous_ms) =
-            std::mem::replace(&mut self.finality, (context.view.finalized.block.height, context.now_ms));
-        let has_stalled = context.now_ms.saturating_sub(previous_ms) > MIN_PARTITION_MS && !self.peers.is_empty();
-        // After a partition, votes arrive before all connections are back. Finality that is always slow explains no silence.
-        if has_stalled && self.next_restart_ms <= context.now_ms {
-            self.next_restart_ms = context.add_delay(MIN_PARTITION_MS.saturating_mul(ACTIVITY_UNITS));
-            self.peers.iter_mut().for_each(|(id, peer)| *peer = ProbedPeer::new(context, id));
-        }
-    }
-
     /// Returns whether `peer` is silent while this operator, enough of the others and the chain are not.
     fn is_silent_alone(&self, context: &mut Context, peer: &ProbedPeer) -> bool {
         let Some(start_ms) = peer.find_silence_start_ms().filter(|_| self.has_spare_operators) else { return false };
@@ -178,15 +163,15 @@ impl CoHolderProbes {
         let evidence_ms = start_ms.saturating_sub(SILENCE_MARGIN_MS / 2);
         let answering_count = self.peers.values().filter(|other| other.last_answer_ms >= evidence_ms).count();
         context.is_due(start_ms.saturating_add(peer.overload_margin_ms))
-            && self.finality.1 >= evidence_ms
+            && self.quorum.certificate_ms >= evidence_ms
             && answering_count >= (self.peers.len() / 3).max(1)
     }
 
-    /// While no block becomes final, the tips of honest operators differ.
+    /// While no block is certified, the tips of honest operators differ.
     fn may_report_slowness(&self, context: &Context) -> bool {
         self.can_avoid_slow_holders
             && !self.has_many_charged_operators
-            && context.now_ms.saturating_sub(self.finality.1) < FAILING_SLOW_MS
+            && context.now_ms.saturating_sub(self.quorum.certificate_ms) < FAILING_SLOW_MS
     }
 
     fn handle_tip(&mut self, context: &Context) {

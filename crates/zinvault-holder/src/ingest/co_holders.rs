@@ -145,6 +145,7 @@ impl CoHolders {
         if context.view.pause_reason.is_some() {
             silence.start_ms = context.now_ms;
         }
+        silence.start_ms = silence.start_ms.max(self.probes.quorum.partition_end_ms);
         if silence.failure_count >= MIN_FAILURE_COUNT
             && context.now_ms.saturating_sub(silence.start_ms) >= get_silence_timeout_ms(context, is_busy)
         {

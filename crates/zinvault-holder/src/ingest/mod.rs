@@ -9,6 +9,7 @@ mod co_holders;
 mod early_copies;
 mod late_volumes;
 mod probed_peer;
+mod quorum_contact;
 mod relay;
 mod replication;
 mod reservations;

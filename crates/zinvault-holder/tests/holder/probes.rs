@@ -49,7 +49,8 @@ struct ProbedVolume {
 impl ProbedVolume {
     /// The probes start because another volume has a deal. The observed one has had no upload.
     fn start(operator_count: usize, behavior: Behavior) -> Self {
-        let parameters = Parameters { time_unit_ms: 10_000, delay_bound_ms: 2_000, ..Parameters::dev() };
+        let parameters =
+            Parameters { time_unit_ms: 10_000, delay_bound_ms: 2_000, release_ms: 3_600_000, ..Parameters::dev() };
         let mut viewed = ViewedChain::start(parameters, operator_count);
         let (used_id, _) = viewed.record_upload(8);
         let state = &viewed.chain.state;
@@ -184,6 +185,59 @@ fn nobody_is_reported_as_failed_while_most_operators_are_overloaded_or_silent() 
         fixture.run_for(2_500);
         assert_eq!(fixture.failed_ids, [].into());
     }
+}
+
+#[test]
+fn co_holder_that_answers_probes_and_no_offer_is_reported() {
+    let mut fixture = ProbedVolume::start(10, Behavior::default());
+    let deal = fixture.viewed.chain.build_deal(derive_account_id(0), b"a filing");
+    let (deal, volume_id) = (fixture.viewed.chain.sign_deal(deal), fixture.volume_id);
+    let upload = IngestEvent::UploadReceived { upload_id: 0, deal, volume_id, is_streamed: false };
+    fixture.entry.give_events([Event::Ingest(upload)]);
+    let tolerated_ms = 3 * fixture.viewed.chain.state.pace().round_trip_ms;
+    fixture.run_for(tolerated_ms + 1_000);
+    assert_eq!(fixture.reported_ids, [].into());
+    fixture.run_for(1_000);
+    assert!(fixture.reported_ids.contains(&fixture.co_holder_id));
+}
+
+#[test]
+fn co_holder_that_holds_back_a_deal_is_reported_unless_many_volumes_are_late() {
+    for is_overloaded in [false, true] {
+        let mut fixture = ProbedVolume::start(10, Behavior::default());
+        let chain = &mut fixture.viewed.chain;
+        let mut volume_ids = vec![fixture.volume_id];
+        chain.non_sealer_ids.insert(fixture.co_holder_id);
+        if is_overloaded {
+            chain.non_attester_ids.extend(chain.state.list_operators().map(|operator| operator.id));
+            volume_ids = chain.state.list_open_volumes().map(|volume| volume.id).collect();
+        }
+        let uploads =
+            volume_ids.iter().map(|id| chain.build_upload(derive_account_id(0), *id, &id.to_le_bytes())).collect();
+        fixture.viewed.run_block(uploads);
+        let state = fixture.viewed.chain.state.clone();
+        for round_trip_count in [5, 9] {
+            assert_eq!(fixture.failed_ids, [].into());
+            let end_ms = state.ledger_time_ms() + round_trip_count * state.pace().round_trip_ms;
+            while fixture.viewed.chain.state.ledger_time_ms() < end_ms {
+                assert!(fixture.viewed.chain.state.height() < state.height() + 100, "ledger time stands still");
+                fixture.run_for(STEP_MS * STEPS_PER_BLOCK);
+            }
+        }
+        assert_eq!(fixture.failed_ids, BTreeSet::from_iter((!is_overloaded).then_some(fixture.co_holder_id)));
+    }
+}
+
+#[test]
+fn connection_that_returns_after_the_votes_of_a_healed_partition_causes_no_report() {
+    let mut fixture = ProbedVolume::start(10, Behavior::default());
+    (fixture.co_holder, fixture.makes_blocks) = (FROZEN, false);
+    fixture.run_for(10_000);
+    fixture.makes_blocks = true;
+    fixture.run_for(1_500);
+    fixture.co_holder = Behavior::default();
+    fixture.run_for(2_000);
+    fixture.assert_unaffected();
 }
 
 #[test]

@@ -14,6 +14,7 @@ mod file_index;
 mod file_status;
 mod flooding_peer;
 mod founders;
+mod frozen_operators;
 mod harness;
 mod history;
 mod honest_operators;
