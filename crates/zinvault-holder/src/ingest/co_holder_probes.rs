@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use zinvault_ledger::ids::{Height, OperatorId, REPLICA_COUNT, VolumeId};
-use zinvault_ledger::upload_order::VolumeRole;
+use zinvault_ledger::upload_order::{MIN_ACTIVE_VOLUMES, VolumeRole};
 use zinvault_ledger::volume::Volume;
 
 use super::IngestAction;
@@ -39,6 +39,8 @@ const NOISE_MS: u64 = 100;
 const LATE_NETWORK_DELAY_MS: u64 = 500;
 /// The common delay is forgotten with this time constant.
 const COMMON_DELAY_DECAY_MS: u64 = 4_000;
+/// A silent sealer is reported this much later in a bulk volume or a distant spare, so that a short pause closes none.
+const UNURGENT_MARGIN_MS: u64 = 2_000;
 /// With fewer assignable operators, new volumes would get the slow one again.
 pub(super) const MIN_OPERATOR_COUNT: usize = REPLICA_COUNT + 3;
 
@@ -56,6 +58,8 @@ pub(super) struct CoHolderProbes {
     peers: BTreeMap<OperatorId, ProbedPeer>,
     /// The volumes whose sealers those are, and whether each is a bulk volume, whose files may take long.
     pub volumes: BTreeMap<VolumeId, bool>,
+    /// Those of them that filings wait for, or go to next.
+    urgent_ids: BTreeSet<VolumeId>,
     late_volumes: LateVolumes,
     /// What the last tip has shown, until it is reported.
     late_sealers: Vec<(VolumeId, OperatorId)>,
@@ -144,9 +148,9 @@ impl CoHolderProbes {
                 || peer.has_late_offer && is_slow_for(FAILING_SLOW_MS);
             let is_slow = peer.has_slow_answers && is_slow_for(FAILING_SLOW_MS);
             findings.certain_ids.extend(is_certain.then_some(operator_id));
-            if is_slow || self.is_silent_alone(context, peer) {
-                findings.failed_sealers.extend(self.volumes.keys().map(|volume_id| (*volume_id, *operator_id)));
-            }
+            let [is_silent, is_long_silent] = [0, UNURGENT_MARGIN_MS].map(|it| self.is_silent_alone(context, peer, it));
+            let is_reported = |id: &&VolumeId| is_slow || is_long_silent || is_silent && self.urgent_ids.contains(id);
+            findings.failed_sealers.extend(self.volumes.keys().filter(is_reported).map(|id| (*id, *operator_id)));
         }
         findings.failed_sealers.append(&mut self.late_sealers);
         findings
@@ -156,13 +160,13 @@ impl CoHolderProbes {
         self.last_assessment_ms.saturating_add(1).next_multiple_of(PROBE_INTERVAL_MS)
     }
 
-    /// Returns whether `peer` is silent while this operator, enough of the others and the chain are not.
-    fn is_silent_alone(&self, context: &mut Context, peer: &ProbedPeer) -> bool {
+    /// Returns whether `peer` has been silent for `margin_ms` while this operator, enough of the others and the chain are not.
+    fn is_silent_alone(&self, context: &mut Context, peer: &ProbedPeer, margin_ms: u64) -> bool {
         let Some(start_ms) = peer.find_silence_start_ms().filter(|_| self.has_spare_operators) else { return false };
         // What was in flight when a partition began has arrived by then.
         let evidence_ms = start_ms.saturating_sub(SILENCE_MARGIN_MS / 2);
         let answering_count = self.peers.values().filter(|other| other.last_answer_ms >= evidence_ms).count();
-        context.is_due(start_ms.saturating_add(peer.overload_margin_ms))
+        context.is_due(start_ms.saturating_add(peer.overload_margin_ms.max(margin_ms)))
             && self.quorum.certificate_ms >= evidence_ms
             && answering_count >= (self.peers.len() / 3).max(1)
     }
@@ -209,6 +213,10 @@ impl CoHolderProbes {
             return;
         }
         let order = state.list_upload_volumes();
+        let next_count = state.count_required_volumes(false).saturating_add(MIN_ACTIVE_VOLUMES);
+        let next_ids = order.iter().filter(|it| !it.is_bulk).take(next_count).map(|it| it.volume_id);
+        let waiting_ids = volumes.iter().filter(|it| it.has_waiting_receipts()).map(|it| it.id);
+        self.urgent_ids = next_ids.chain(waiting_ids).filter(|id| self.volumes.get(id) == Some(&false)).collect();
         let skipped_count = order.iter().filter(|it| it.role == VolumeRole::Skipped).count();
         let assignable_count = state.list_operators().filter(|it| it.is_assignable()).take(MIN_OPERATOR_COUNT).count();
         self.has_spare_operators = assignable_count == MIN_OPERATOR_COUNT;

@@ -10,6 +10,7 @@ use zinvault_ledger::ids::{OperatorId, VolumeId};
 use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::records::OperatorAction;
 use zinvault_ledger::test_utils::derive_account_id;
+use zinvault_ledger::upload_order::MIN_ACTIVE_VOLUMES;
 
 use crate::support::{TestHolder, ViewedChain, list_batches};
 
@@ -54,8 +55,8 @@ impl ProbedVolume {
         let mut viewed = ViewedChain::start(parameters, operator_count);
         let (used_id, _) = viewed.record_upload(8);
         let state = &viewed.chain.state;
-        let listed =
-            state.list_upload_volumes().into_iter().rfind(|it| !it.is_bulk && it.volume_id != used_id).unwrap();
+        let unused = state.list_upload_volumes().into_iter().filter(|it| !it.is_bulk && it.volume_id != used_id);
+        let listed = unused.take(MIN_ACTIVE_VOLUMES).last().unwrap();
         let holder_ids = state.get_volume(listed.volume_id).unwrap().holder_ids();
         let co_holder_id = holder_ids.into_iter().find(|id| *id != listed.entry_holder_id).unwrap();
         let mut fixture = Self {
