@@ -1,6 +1,6 @@
 //! The requests that carry an upload's bytes to operators.
 
-use zinvault_holder::ingest::{Destination, Relay};
+use zinvault_holder::ingest::{Destination, Relay, get_request_timeout_ms};
 use zinvault_ledger::records::KeyedDeal;
 use zinvault_upload::{MAX_ORDER_AGE_MS, PassAction, Target, TransferError, TransferFailure};
 use zinvault_wire::{ErrorCode, WireError};
@@ -140,7 +140,7 @@ impl Clients {
         self.schedule_task(world, delay_ms, index, Task::Transfer(transfer, stage));
     }
 
-    /// Sends the upload from the target of `transfer` to its next entry holder. A request that is lost has no answer.
+    /// Sends the upload from the target of `transfer` to its next entry holder.
     fn relay_upload(
         &mut self,
         world: &mut World,
@@ -164,15 +164,13 @@ impl Clients {
                 } else {
                     world.send_bytes(node, receiver, StreamKind::Relay, keyed.deal.size)
                 };
-                (delay_ms, TransferStage::AtOperator)
+                let error = WireError::new(ErrorCode::NoWritableVolume, "the request to the entry holder timed out");
+                let timeout = (get_request_timeout_ms(&world.config.parameters), TransferStage::AtRelay(Err(error)));
+                delay_ms.map_or(timeout, |delay_ms| (delay_ms, TransferStage::AtOperator))
             }
-            Some(Err(error)) => {
-                (Some(transfer.link_delay_ms), TransferStage::AtClient(Err(TransferError::Refused(error))))
-            }
+            Some(Err(error)) => (transfer.link_delay_ms, TransferStage::AtClient(Err(TransferError::Refused(error)))),
             None => return,
         };
-        if let Some(delay_ms) = delay_ms {
-            self.schedule_task(world, delay_ms, index, Task::Transfer(transfer, stage));
-        }
+        self.schedule_task(world, delay_ms, index, Task::Transfer(transfer, stage));
     }
 }
