@@ -22,7 +22,7 @@ volume was skipped while a record was overdue, and active again as soon as it ha
 ## Results
 
 Simulated: 100 operators, links of 0 to 200 ms, 20,000 uploads a minute, before the near mesh, so that the p50 is 7 s. The frozen operators include
-their share of the holders of active volumes. Seconds, for three seeds. The switches and the figures' code are in [version-5-failures.patch](version-5-failures.patch).
+their share of the holders of active volumes. Seconds, for three seeds. The switches are in `journal/version-5-failures.patch` of commit 3b94746.
 
 | | p99 of uploads from 0.5 to 20 s after the freeze: 10%; 20% frozen | p99 from 10 s before to 20 s after: 10%; 20% |
 | --- | --- | --- |
@@ -66,7 +66,9 @@ on an earlier commit without it.
 Silence was also reported after 3 s, although a permitted round trip takes up to 4 s. A test with a link that grows to that length showed the false report. A
 report now waits 4.4 s. The table predates that change, and the simulation was not repeated.
 
-## Not built
+## Not built for version 4
+
+[Release on a report](release-on-report.md) has what version 5 does about both.
 
 - **Refusing uploads for a silent standby.** It lapses only through deals that wait for it. Those of the first 3 s wait 1.5 s longer on average, and a
   refusal costs 0.4 s of that (calculated). With a fifth frozen, three volumes in four would refuse at once.

@@ -26,6 +26,7 @@ fn uploads_get_receipts_and_are_charged_once_although_a_holder_and_a_standby_fre
     receipts.extend(file_ids.iter().map(|file_id| devnet.wait_for_receipt(file_id)));
     assert!(!devnet.list_holders(receipts.last().unwrap()).contains(&frozen_holder));
 
-    [frozen_holder, frozen_standby].into_iter().for_each(|index| devnet.signal_node(index, Signal::CONT));
+    // The charges are read from the blocks of the first node that answers, which must not be one that catches up.
+    devnet.kill_nodes(&[frozen_holder, frozen_standby]);
     devnet.assert_charged(first_balance, receipts.iter().map(|receipt| receipt["price"].as_u64().unwrap()).sum());
 }
