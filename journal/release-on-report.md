@@ -1,46 +1,66 @@
-# Release on a report (prototype)
+# Release on a report
 
 ## Problem
 
-The [probes](silent-and-slow-holders.md) notice a frozen holder in about a second, but the deals that its volume has already recorded wait for the
-[release](release.md), 15 s later. They set the p99 of a fault's onset. Freeing them sooner needs a ledger rule, so a protocol version.
+With 60 of 600 real operators frozen, the p99 was 21.2 s. The [probes](silent-and-slow-holders.md) noticed a frozen holder in about a second, but the deals
+that its volume had recorded waited 15 s for their [release](release.md), and those of a frozen standby 2.5 s. The target allows a failure about 1.5 s in all.
 
-## Prototype
+## Options
 
-[version-5-failures.patch](version-5-failures.patch) applies to commit 78a9eeb. It has no version gate and no tests. `EXPERIMENT` selects its variants:
+| option | outcome |
+| --- | --- |
+| One holder's report after 1 s releases the deals | Prototype (`journal/version-5-failures.patch` of commit 3b94746). With half the needed CPU, the simulated p99 rose from 12.5 to 18.3 s. One link that becomes longer looks like a freeze for 4 s |
+| **All other holders must agree** | Chosen. The slower of two detections costs about 0.1 s. One holder still suffices after 4.4 s, or if both others are silent |
+| A standby takes the failed holder's position | Rejected on paper. It needs no second transfer, but two holders and a standby could then make a volume their own |
+| The holders pass the deals to another volume | Not built. It saves the client's round trip, and the new holders would still wait for the release's block |
+| Refuse uploads for a silent standby | Not needed. It lapses on the report of all three holders, and the waiting deals are saved in that block. With a fifth frozen, three volumes in four would have refused |
+| Refund the reporter once the heartbeat is overdue | Not built. It needs a list for each operator, and saves one slot for 115 s |
 
-- `release=1`: the reports that close a volume also release its unsaved deals, and the volume takes no further batch.
-- `fast_report=1`: a silent holder is reported after 1 s and one new block, instead of 3 s and a newly final block.
-- `standby_cut=15`: a standby lapses after 1 s instead of 2.5 s.
+A report names its tip's timestamp and counts for 10 s of timestamps. Ledger time stands still in a partition, so a report from its start would apply at its end.
+
+**Probes overlap.** One probe at a time needed its interval, two round trips and 0.4 s. With eight a second, a gap in the answers shows by itself, and a growing queue makes no gap.
+On 100 real operators, the reports left 0.56 to 0.87 s after a freeze.
+
+**The sender had four waits of its own:** one further block, an admission request, a new order, and 5 s for a batch that was acknowledged but could no longer be recorded. It now
+sends at the release's block, also cancels its transfers to that volume, and has opened a connection to the spare one. That news comes from one near node, which could use it to steer uploads,
+so it is ignored for ten minutes once an order contradicts it. These changes were not measured singly.
 
 ## Results
 
-Simulated: 100 operators, links of 0 to 200 ms, 20,000 uploads a minute, three seeds. The p99 without a fault is 5.9 s. Seconds, for the uploads from 10 s
-before the freeze to 20 s after it.
+[Performance](../docs/performance.md#failures) has the real runs. Simulated, 100 operators at the peak, one seed each, for the uploads from 10 s before the fault to 20 s after:
 
-| | 10% frozen: p99; slowest | 20% frozen: p99; slowest |
-| --- | --- | --- |
-| version 4 | 9.8 to 22.1; 23.8 to 25.3 | 24.0 to 27.2; 26.8 to 28.6 |
-| `release` | 9.1 to 12.3; 13.6 to 16.3 | 10.7 to 12.0; 16.0 to 20.2 |
-| all three | 8.2 to 9.2; 10.9 to 12.4 | 9.5 to 11.2; 11.2 to 14.4 |
+| p99; slowest, in seconds | version 4 | reports, at version 4's pace | with version 5's pace and preseals |
+| --- | --- | --- | --- |
+| no fault (p99) | | 5.2 | 3.6 |
+| 10% frozen | 21.1; 22.5 | 7.4; 10.4 | 4.7; 7.4 |
+| 20% frozen | | 7.3; 9.7 | 7.0; 10.6 |
+| 5% slow | | | 4.3; 8.7 |
 
-**Without faults**, 60 operators closed no volume in five simulated minutes, on ordinary and on slow links, also with `fast_report`. That bounds the rate only to under about 40 an hour.
+In the first real run, at the old pace, the slowest 1% were not the released uploads. They waited 4.4 s for blocks whose witnesses were frozen.
 
-**In an overload** the prototype hurts, since a false report now moves deals. With half the needed CPU, the p99 was 18.3 s with `release` and `fast_report`, and 12.5 s without (one seed,
-before reports of slowness got their present threshold).
+## What went wrong on the way
 
-**A coalition** of 10 of 40 operators withheld its attestations and reported an honest holder in every volume that it shares with one (`report-mixed-volumes`). With volumes of
-32 MiB, links of 0 to 2 s and 4,000 uploads a minute for ten minutes, for three seeds:
+| finding | change |
+| --- | --- |
+| An operator at 10 Mbit/s answers probes in time, since they pass its files. One real upload took 28.8 s | A late offer, or a deal that lacks one sealer's record and attestations for 3 s, causes a report |
+| That released deals in all three simulated shortages of sealing capacity, where the busiest holder is late first, and the last backlog drains alone | No such report while half the volumes are late or for 20 s after, while several holders have been late within a minute, or unless one sealer has most of the blame. In 18 runs of six seeds, no report released a deal |
+| When a partition healed, votes arrived before the other connections. That caused 162 real reports, and closed 30 of 40 simulated volumes on the sphere | The probes start afresh after a time without certificates, and so does the count of failed offers. The same seed then closed none |
+| That restart first followed final blocks, so with 30% frozen it cost a further conflict wait | It follows certificates. The simulated p99 of 40 operators fell from 68 to 45 s, together with other changes to the pace |
+| On 1,000 nodes whose hosts lost 23% of their time, pauses closed spare volumes too | Bulk volumes and distant spares wait 2 s longer |
 
-| | bytes in the coalition's own volumes | p99 at the end |
-| --- | --- | --- |
-| fair draws (calculated) | 1.2% | |
-| version 4 | about 0 | 71 to 111 s |
-| `release` | 1.3 to 3.4% | 51 to 101 s |
+## A coalition
 
-Version 4 probably charges the reporters twice, for the report and for the later release, and the prototype once. The gain stays under the 5.9% that
-[release](release.md) found for another strategy, but these runs are half as long and have slower links. A coalition that only withholds its attestations gained nothing under either rule.
+The reports give no new power: one holder could always close a volume by a report, and release its deals by withholding an attestation. A report keeps its charge.
+The share of the bytes in volumes that only a coalition of a quarter holds (simulated, 40 operators, volumes of 8 MiB, ten minutes; fair draws give 1.2%):
 
-## Recommendation
+COALITION
 
-Adopt `release`, and keep both charges. Adopt the two shorter timeouts only after an overload causes no reports with them. Nothing here ran on real processes.
+**Honest reporters still pay one slot** for each lost volume, unless the ledger already shows the other as silent. With 10 of 100 frozen, 17 to 18 operators were charged, against 29 under version 4 (simulated).
+
+## What stands in the way
+
+- **30% frozen.** Above a quarter, no lock quorum exists, and each k blocks take the conflict wait of 2Δ: 24 s with 100 voters, and 32 s with 600. The guarantee against half of the weight needs that wait.
+  An upload takes about two waits, and a released one three. Spreading the k blocks over the wait, instead of making them in its first second, might save one.
+- **Three failed holders** have no reporter, so their deals wait 15 s. That is 0.1% of the volumes with a tenth frozen, and 0.8% with a fifth.
+- **A pause of half a second** closes an active volume. Hosts that lose a quarter of their time have such pauses.
+- **A released upload starts again**, so it takes its time so far, about 1.2 s, and a whole second attempt.
