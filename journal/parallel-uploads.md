@@ -34,7 +34,7 @@ The earlier columns are from [data connections](data-connections.md#whole-nodes)
 | with loss | 17.4 | 10.2, 12.8 | 7.3 | 3.0 |
 
 The several connections were not measured by themselves. One could not have sent 200 MB in under 11 s, or 22 s with loss (calculated). `put` of 35 MB took 10.5 s, with its start and
-a catalog commit. The S3 request of that run got `403` from the hosts' `curl`, which was not traced.
+a catalog commit. Through a proxy of 40 Mbit/s that reset all connections every 4 s, `put` of 60 MB fell back to one connection, and sent 1.13 bytes for each.
 
 ## What stands in the way
 
