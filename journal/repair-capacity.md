@@ -20,6 +20,11 @@ The survivors of a lost tenth seal 0.3 bytes for each stored byte, in 830 s. The
 All four were compared on paper. The median overrates a network in which nearly half of the capacity is honestly much slower than the rest,
 because that looks the same as a lie.
 
+The first version counted the lost tenth in operators, rounded up, and left out those with full disks. An independent check broke it twice. An
+eleventh operator of 4 GiB halved the limit of ten with 1 TiB, and nine of thirty closed an archive at 71% by reporting full disks, which is free. The
+loss is now a share of the capacity, and a full disk only votes in the median. The largest operator's share, instead of the median one's, would let one large
+operator lower the limit.
+
 The limit is a field of the state, updated once in a tick, so a deal costs one comparison.
 
 ## The test

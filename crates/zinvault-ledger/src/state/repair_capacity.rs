@@ -8,12 +8,15 @@ use super::State;
 use crate::deal::Deal;
 use crate::error::ensure;
 use crate::ids::REPLICA_COUNT;
+use crate::operator::{Membership, Operator};
 use crate::transition::find_weighted_median;
 
 /// The time in which the network promises to repair the loss of a tenth of its operators.
 pub const REPAIR_TARGET_SECONDS: u64 = 900;
 /// The part of a repair in which nothing is sealed: noticing the loss, and recording and attesting the last copies.
 const FIXED_REPAIR_SECONDS: u64 = 70;
+/// One of four equal operators has less, and one of three more.
+const MAX_LOST_PERCENT: u128 = 30;
 const WARNING_PERCENT: u128 = 80;
 /// Refusals leave a remainder, so an archive with at most this fraction of room counts as full.
 const FULL_ROOM_DIVISOR: u64 = 100;
@@ -101,25 +104,31 @@ impl State {
         limit.map_or(Ok(()), |max_stored_bytes| check_room(deal.size, self.index.client_bytes, max_stored_bytes))
     }
 
-    /// Returns `None` while the loss would leave too few operators for three copies.
+    /// Returns `None` if most of the capacity is that of up to three operators, who could not replace one of themselves.
     ///
-    /// All capacity counts with the median sealing rate for each byte of capacity, so the declarations and tests of under half
-    /// of the capacity cannot move the result beyond the rates of the others.
+    /// The loss is a tenth of the capacity, or the median operator's if that is more. All capacity counts with the median
+    /// sealing rate for each byte. So under half of the capacity cannot move the result beyond the others' values, by its
+    /// declarations, its tests, its reports of full disks or its number of operators.
     pub fn estimate_repair_capacity(&self) -> Option<RepairCapacity> {
         let saturate = |value: u128| u64::try_from(value).unwrap_or(u64::MAX);
-        let operators = self.list_operators().filter(|it| it.is_assignable() && it.active_capacity_bytes > 0);
-        let rates = Vec::from_iter(operators.map(|operator| {
-            let rate = u128::from(operator.get_counted_sealing_rate()) * REFERENCE_CAPACITY_BYTES;
-            (saturate(rate / u128::from(operator.active_capacity_bytes)), operator.active_capacity_bytes)
+        let is_counted =
+            |it: &&Operator| it.membership == Membership::Active && !it.is_suspended && it.active_capacity_bytes > 0;
+        let rates = Vec::from_iter(self.list_operators().filter(is_counted).map(|operator| {
+            let rate = if operator.is_disk_full { 0 } else { u128::from(operator.get_counted_sealing_rate()) };
+            let capacity_bytes = operator.active_capacity_bytes;
+            (saturate(rate * REFERENCE_CAPACITY_BYTES / u128::from(capacity_bytes)), capacity_bytes)
         }));
-        let lost_count = rates.len().div_ceil(10);
-        let survivor_count = Some(rates.len() - lost_count).filter(|&count| count >= REPLICA_COUNT)?;
         let capacity_bytes: u128 = rates.iter().map(|&(_, capacity_bytes)| u128::from(capacity_bytes)).sum();
-        let total_rate =
-            u128::from(find_weighted_median(rates, 1)).saturating_mul(capacity_bytes) / REFERENCE_CAPACITY_BYTES;
+        let median_bytes = find_weighted_median(rates.iter().map(|&(_, bytes)| (bytes, bytes)).collect(), 1);
+        let lost_bytes = u128::from(median_bytes).max(capacity_bytes.div_ceil(10));
+        if 100 * lost_bytes >= MAX_LOST_PERCENT * capacity_bytes {
+            return None;
+        }
+        let survivors_rate = u128::from(find_weighted_median(rates, 1)).saturating_mul(capacity_bytes - lost_bytes)
+            / REFERENCE_CAPACITY_BYTES;
         // The survivors seal the lost operators' part of all three copies.
         let stored_bytes_per_second =
-            (total_rate * survivor_count as u128 / (REPLICA_COUNT * lost_count) as u128).max(1);
+            (survivors_rate.saturating_mul(capacity_bytes) / (REPLICA_COUNT as u128 * lost_bytes)).max(1);
         let stored_bytes = self.index.client_bytes;
         Some(RepairCapacity {
             repair_seconds: saturate(
@@ -164,6 +173,34 @@ mod tests {
             let rates = [[false_rate; 9].as_slice(), &[48 << 20; 11]].concat();
             assert_eq!(estimate_with_rates(&rates), estimate_with_rates(&[48 << 20; 20]));
         }
+    }
+
+    /// Returns the limit in GiB for operators with `capacities_gib`, of which the first `full_count` report full disks.
+    fn compute_limit_gib(capacities_gib: &[u64], full_count: usize) -> u64 {
+        let mut genesis = build_genesis(Parameters::production(), capacities_gib.len(), 1);
+        genesis.founders.iter_mut().zip(capacities_gib).for_each(|(it, gib)| it.profile.capacity_bytes = gib << 30);
+        let mut state = State::from_genesis(&genesis).unwrap();
+        for founder in &genesis.founders[..full_count] {
+            state.operators.get_mut(founder.compute_id()).unwrap().is_disk_full = true;
+        }
+        state.estimate_repair_capacity().unwrap().max_stored_bytes >> 30
+    }
+
+    #[test]
+    fn further_operator_never_lowers_the_limit() {
+        let limits_gib = Vec::from_iter((4..=32).map(|count| compute_limit_gib(&vec![1_024; count], 0)));
+        assert!(limits_gib.is_sorted(), "{limits_gib:?}");
+        assert!(compute_limit_gib(&[[1_024; 10].as_slice(), &[4_096]].concat(), 0) >= limits_gib[6]);
+    }
+
+    #[test]
+    fn tiny_operators_and_full_disks_of_a_minority_do_not_move_the_limit() {
+        let expected_gib = compute_limit_gib(&[1_024; 11], 0);
+        for tiny_count in [1, 9, 40] {
+            let limit_gib = compute_limit_gib(&[vec![1_024; 11], vec![4; tiny_count]].concat(), 0);
+            assert!(limit_gib.abs_diff(expected_gib) < expected_gib / 50, "{limit_gib} and {expected_gib} GiB");
+        }
+        assert_eq!([5, 6].map(|full_count| compute_limit_gib(&[1_024; 11], full_count)), [expected_gib, 0]);
     }
 
     #[test]

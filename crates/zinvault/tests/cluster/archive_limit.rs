@@ -10,13 +10,13 @@ use crate::harness::{
 };
 use crate::names::s3_client::build_s3_request;
 
-fn declare_rate(devnet: &Devnet, index: usize, sealing_rate: &str) {
+pub fn declare_rate(devnet: &Devnet, index: usize, sealing_rate: &str) {
     let node = &devnet.cluster.nodes[index];
     let (operator_id, config) = (node.operator_id.unwrap().to_string(), node.config.with_file_name("owner.toml"));
     run_command(&[&"operator", &"update", &operator_id, &"--sealing-rate", &sealing_rate, &"--config", &config]);
 }
 
-fn wait_for_limit(devnet: &Devnet, is_full: bool) {
+pub fn wait_for_limit(devnet: &Devnet, is_full: bool) {
     wait_until("the limit follows the rates", devnet.get_intervals(60), || {
         (0..4).all(|index| devnet.get_metric(index, "archive_full") == Some(is_full.into()))
     });

@@ -8,6 +8,7 @@ use rustix::process::Signal;
 use serde_json::Value;
 use zinvault_client::config::{GatewayConfig, SiteConfig, write_toml_file};
 
+use crate::archive_limit::{declare_rate, wait_for_limit};
 use crate::harness::{Devnet, compute_file_id, run_command};
 
 const DOCUMENT_URL: &str = "urn:zinvault:openapi";
@@ -94,7 +95,7 @@ fn reconfigure_gateway(devnet: &mut Devnet) {
 
 #[test]
 fn gateway_responds_as_its_openapi_document_says() {
-    let mut devnet = Devnet::start("--operators 4 --set max_file_bytes=2000");
+    let mut devnet = Devnet::start("--operators 4 --set max_file_bytes=2000 --set min_sealing_rate=1");
     reconfigure_gateway(&mut devnet);
     let document = devnet.build_get("/v1/openapi.json").send().unwrap().json().unwrap();
     let mut checker = Checker { document, seen_responses: BTreeSet::new() };
@@ -157,6 +158,10 @@ fn gateway_responds_as_its_openapi_document_says() {
     (0..4).for_each(|index| devnet.signal_node(index, Signal::CONT));
     let receipt_path = format!("/v1/files/{}/receipt?wait_ms=90000", compute_file_id(b"accepted"));
     checker.check_request(devnet.build_get(&receipt_path), 410);
+    (1..=3).for_each(|byte| drop(devnet.save_file(&[byte; 100])));
+    (0..3).for_each(|index| declare_rate(&devnet, index, "1B"));
+    wait_for_limit(&devnet, true);
+    checker.check_request(devnet.build_upload(token, &[0; 500]), 507);
     devnet.kill_nodes(&[0, 1, 2, 3]);
     checker.check_request(build_read("").header("cache-control", "no-cache"), 503);
     assert_eq!(checker.seen_responses, checker.list_responses());
