@@ -143,7 +143,7 @@ impl CoHolderProbes {
             let is_slow_for = |duration_ms: u64| {
                 peer.slow_ms >= duration_ms.saturating_add(peer.overload_margin_ms) && self.may_report_slowness(context)
             };
-            let is_certain = peer.is_certainly_silent(context)
+            let is_certain = peer.is_certainly_silent(context) && self.has_recent_certificate(context)
                 || peer.is_at_fault && is_slow_for(MIN_REPORT_MS)
                 || peer.has_late_offer && is_slow_for(FAILING_SLOW_MS);
             let is_slow = peer.has_slow_answers && is_slow_for(FAILING_SLOW_MS);
@@ -173,9 +173,12 @@ impl CoHolderProbes {
 
     /// While no block is certified, the tips of honest operators differ.
     fn may_report_slowness(&self, context: &Context) -> bool {
-        self.can_avoid_slow_holders
-            && !self.has_many_charged_operators
-            && context.now_ms.saturating_sub(self.quorum.certificate_ms) < FAILING_SLOW_MS
+        self.can_avoid_slow_holders && !self.has_many_charged_operators && self.has_recent_certificate(context)
+    }
+
+    /// In a partition, blocks that were certified before it still become final.
+    fn has_recent_certificate(&self, context: &Context) -> bool {
+        context.now_ms.saturating_sub(self.quorum.certificate_ms) < FAILING_SLOW_MS
     }
 
     fn handle_tip(&mut self, context: &Context) {
