@@ -66,6 +66,8 @@ define_rules! {
     pub(crate) overload_extension_units: u64 = 0 => 0 => 6;
     /// The same age while voters with over a third of the weight are late too.
     pub(crate) network_overload_extension_units: u64 = 0 => 0 => 90;
+    /// Whether that also applies to a volume with only a minority of late sealers.
+    pub(crate) extends_all_volumes_in_overload: bool = false, version5 = true;
     /// The oldest unattested records of a copy that no further record displaces, so that slow checks of them count.
     pub(crate) pinned_record_count: usize = 0 => 0 => 8;
     /// The holders that must report a third one for giving no acknowledgements before their volume closes.

@@ -92,8 +92,8 @@ impl Transition<'_> {
 
     /// Returns whether most of the volume's sealers are late in some volume, and its deals may still wait for them.
     ///
-    /// A release would only add to their work. A minority of the sealers cannot cause this state, and less than a third
-    /// of the weight cannot prolong it beyond `overload_extension_units`.
+    /// A release would only add to their work. Unless over a third of the weight is late, a minority of the sealers
+    /// cannot cause this state, and nobody can prolong it beyond `overload_extension_units`.
     fn is_delayed_by_overload(&self, volume: &Volume) -> bool {
         let late_ms = self.now_ms().saturating_sub(self.parameters.release_ms / LATENESS_DIVISOR);
         let is_late = |sealer_id: &OperatorId| {
@@ -109,9 +109,10 @@ impl Transition<'_> {
         let Some(oldest) = volume.appends.first().filter(|it| it.ledger_time_ms <= late_ms) else { return false };
         let age_units = (self.now_ms() - oldest.ledger_time_ms) / self.parameters.time_unit_ms;
         let rules = self.state.rules();
+        let are_most_late = 2 * volume.list_sealer_ids().filter(is_late).count() > volume.list_sealer_ids().count();
         age_units < rules.network_overload_extension_units
-            && 2 * volume.list_sealer_ids().filter(is_late).count() > volume.list_sealer_ids().count()
-            && (age_units < rules.overload_extension_units || is_network_late())
+            && (are_most_late && age_units < rules.overload_extension_units
+                || (are_most_late || rules.extends_all_volumes_in_overload) && is_network_late())
     }
 
     /// Dishonest holders can vouch for a block that is backdated across a stall. A release must not carry that time
