@@ -37,21 +37,20 @@ fn start_pruning_network(options: &str) -> Devnet {
     devnet
 }
 
-/// The deadline keeps the ledger from recording the loss of the holders.
+/// The deadline keeps the ledger from recording the loss of the holders. A volume waits half of it for its parity.
 #[test]
 #[should_panic(expected = "known issue: no receipt while all copies of a pruned file are unreachable")]
 fn status_and_receipt_of_a_pruned_file_are_served_while_its_holders_are_down() {
     let mut devnet = start_pruning_network(&format!(
-        "{} --set standby_count=0 --set volume_bytes=10000 --set parity_wait_ms=2000 --set deadline_ms=600000",
+        "{} --set standby_count=0 --set volume_bytes=10000 --set parity_wait_ms=2000 --set deadline_ms=120000",
         OPTIONS.replace("--operators 9", "--operators 10")
     ));
-    // Each file fills a volume, and four volumes are worth their shards.
-    let [receipt, ..] = [1, 2, 3, 4].map(|seed| devnet.save_file(&generate_content(seed, 20_000)));
+    let receipt = devnet.save_file(&generate_content(1, 20_000));
     let (file_id, holders) = (receipt["file_id"].as_str().unwrap(), devnet.list_holders(&receipt));
     let survivors = Vec::from_iter((0..devnet.cluster.nodes.len()).filter(|index| !holders.contains(index)));
     let block_path = format!("/v1/blocks/{}", devnet.get_tip_height(survivors[0]));
     let is_pruned = |index: &usize| devnet.get_node_json(*index, &block_path).is_some_and(|it| it["pruned"] == true);
-    wait_until("the parity is final", devnet.get_intervals(300), || {
+    wait_until("the parity is final", devnet.get_intervals(600), || {
         devnet.get_file_status(file_id)["protection"] == "parity"
     });
     wait_until("the file's blocks are pruned", devnet.get_intervals(400), || survivors.iter().all(is_pruned));
