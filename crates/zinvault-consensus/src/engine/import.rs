@@ -150,9 +150,7 @@ impl<B: Backend> Engine<B> {
                 self.record_witness_latency(&get_parent_ref(body.header()), witness.rank);
                 let record = JournalRecord::Block(body.to_stored(witness));
                 self.actions.push_back(Action::Persist(StoreWrite::Journal(record)));
-                let parent = self.chain.tree.get(&get_parent_ref(body.header()));
                 let node = TreeNode {
-                    ticket_order: parent.map(|parent| parent.compute_ticket_order(&body.block)).unwrap_or_default(),
                     prompt_window_ms: self.get_prompt_window_ms(),
                     gossip_arrival_ms: is_gossiped.then_some(arrival_ms),
                     ..TreeNode::from_block(body, witness)

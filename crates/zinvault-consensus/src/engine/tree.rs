@@ -77,7 +77,7 @@ pub(crate) struct TreeNode {
     pub first_prompt_candidate_ms: Option<u64>,
     /// The best candidate child that this node has forwarded over the mesh.
     pub best_flooded_order: Option<TicketOrder>,
-    /// The block's own ticket. It is the default in a block that was restored from the store.
+    /// The block's own ticket. It is the default in the first root.
     pub ticket_order: TicketOrder,
     /// How long this node waits for a prompt candidate child, if that is longer than the pace's window.
     pub prompt_window_ms: u64,
@@ -257,6 +257,11 @@ impl BlockTree {
         let (height, cap_height) = (node.block().height, self.cap_height());
         assert!(height <= cap_height, "block height {height} is above the cap {cap_height}");
         node.extendable_since_ms = (height < cap_height).then_some(now_ms);
+        if let Some(body) = &node.body
+            && let Some(parent) = self.get(&get_parent_ref(body.header()))
+        {
+            node.ticket_order = parent.compute_ticket_order(&body.block);
+        }
         self.nodes.insert(node.block(), node);
     }
 
@@ -292,9 +297,9 @@ impl BlockTree {
         let now_ms = clock.now_ms;
         let mut choice = ForkChoice { tip: *base, next_release_ms: None };
         let Some(mut best) = self.get(base) else { return choice };
+        // At the cap, voters that break a tie differently never agree. So it reads nothing that only this node knows.
         let get_priority = |node: &TreeNode| {
-            let parent = node.header().and_then(|header| self.get(&get_parent_ref(header)));
-            let is_late = parent.is_some_and(|parent| parent.is_ticket_late(node.ticket_order));
+            let is_late = node.state().rules().has_fast_blocks && node.ticket_order.draw.delay_ms > 0;
             (node.block().height, Reverse((is_late, node.witness_rank(), node.compute_challenge())))
         };
         // For each eligible block, the time from which the rank timers of its children count.

@@ -85,6 +85,9 @@ fn late_block_waits_for_the_next_ranks_while_a_prompt_candidate_exists_and_loses
     assert_eq!(probe.get_tip(), get_block_ref(&draw.late));
     probe.deliver_block(&draw.chain, &draw.second, 2);
     assert_eq!(probe.get_tip(), get_block_ref(&draw.second));
+    probe.restart_with_journal(usize::MAX);
+    probe.advance_to(probe.now_ms + 10 * WITNESS_TIMEOUT_MS);
+    assert_eq!(probe.get_tip(), get_block_ref(&draw.second));
 }
 
 #[test]
