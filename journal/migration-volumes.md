@@ -48,6 +48,9 @@ The two rows with named files had uploads without a receipt at their timeouts of
 Senders now keep each bulk volume to 12 MiB/s while another one has room, spare ones included. Entry holders count a migration's admitted bytes before any sealer is late, and buffer the two classes apart.
 **These corrections were not measured at that size.** Sealing bulk work on threads of idle priority, which would protect filings across processes, was not tried.
 
+One later run, of 40,000 named files of 28 KB a minute on 20 operators, got under five cores of a saturated machine and says little. The catalog log no longer filled, but only 17,000 files a minute were saved.
+The filings, some of the same account, had a p99 of 32 s, most of it in the look-up, which has no priority for them.
+
 ## Several small files in a request
 
 Not built. At 30,000 files of 8 KB a minute, an upload cost the gateway 0.9 ms. Its profile was flat: 15% task switches, 12% allocation, and no other entry above 2%. Only a gateway with
