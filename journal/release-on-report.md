@@ -38,6 +38,12 @@ so it is ignored for ten minutes once an order contradicts it. These changes wer
 
 In the first real run, at the old pace, the slowest 1% were not the released uploads. They waited 4.4 s for blocks whose witnesses were frozen.
 
+Real processes, 10 of 100 frozen: 7.9 s at the old pace, 6.2 s on commit a2bfc6f6, and 4.0 s on ab2c13e6, one run each.
+
+**Without faults**, no simulated run closed a volume. Real runs of 100 operators closed at most three in 470 s, all during one pause of a host, which is at most 23 an hour.
+Two runs of 1,000 nodes, whose hosts lost about 23% of their time, closed 5 and 6 in about 65 s each. That is about 300 an hour, and was before spare volumes got their longer timeout.
+Only a volume with saved files stays in the state.
+
 ## What went wrong on the way
 
 | finding | change |
@@ -45,22 +51,33 @@ In the first real run, at the old pace, the slowest 1% were not the released upl
 | An operator at 10 Mbit/s answers probes in time, since they pass its files. One real upload took 28.8 s | A late offer, or a deal that lacks one sealer's record and attestations for 3 s, causes a report |
 | That released deals in all three simulated shortages of sealing capacity, where the busiest holder is late first, and the last backlog drains alone | No such report while half the volumes are late or for 20 s after, while several holders have been late within a minute, or unless one sealer has most of the blame. In 18 runs of six seeds, no report released a deal |
 | When a partition healed, votes arrived before the other connections. That caused 162 real reports, and closed 30 of 40 simulated volumes on the sphere | The probes start afresh after a time without certificates, and so does the count of failed offers. The same seed then closed none |
-| That restart first followed final blocks, so with 30% frozen it cost a further conflict wait | It follows certificates. The simulated p99 of 40 operators fell from 68 to 45 s, together with other changes to the pace |
+| Blocks that were certified before a partition become final during it, which let single holders report: eleven times on 100 real operators | Every report needs a recent certificate. That was not measured again |
+| The restart of the probes first followed final blocks, so with 30% frozen it cost a further conflict wait | It follows certificates. The simulated p99 of 40 operators fell from 68 to 45 s, together with other changes to the pace |
 | On 1,000 nodes whose hosts lost 23% of their time, pauses closed spare volumes too | Bulk volumes and distant spares wait 2 s longer |
 
 ## A coalition
 
 The reports give no new power: one holder could always close a volume by a report, and release its deals by withholding an attestation. A report keeps its charge.
-The share of the bytes in volumes that only a coalition of a quarter holds (simulated, 40 operators, volumes of 8 MiB, ten minutes; fair draws give 1.2%):
+The table has the share of the bytes in volumes that only a coalition of a quarter holds.
 
-COALITION
+| the coalition | version 4 | version 5 |
+| --- | --- | --- |
+| reports every mixed volume before its first deal; a month in the ledger's `share_tests`, with 96 and with 600 operators | 3.5%, 3.6% | 2.8%, 3.5% |
+| reports it at its first deal, and attests nothing; three seeds | 0%, 1.2%, 0.6% | 1.6%, 1.2%, 0.6% |
+| only withholds its attestations; one seed | 0.7% | 0.3% |
+
+The last two rows are `dishonest-holders --set volume_bytes=8388608 --uploads-per-minute 1000 --max-delay-ms 200 --blocks 60`, where fair draws give 1.2%.
+The second strategy does better than before in one seed, probably because version 4 charged it for the report and again for the release. The first avoids that under either version, and stays the best.
 
 **Honest reporters still pay one slot** for each lost volume, unless the ledger already shows the other as silent. With 10 of 100 frozen, 17 to 18 operators were charged, against 29 under version 4 (simulated).
 
 ## What stands in the way
 
 - **30% frozen.** Above a quarter, no lock quorum exists, and each k blocks take the conflict wait of 2Δ: 24 s with 100 voters, and 32 s with 600. The guarantee against half of the weight needs that wait.
-  An upload takes about two waits, and a released one three. Spreading the k blocks over the wait, instead of making them in its first second, might save one.
+  The median upload took 62 s: half a wait until its block, one until `Saved`, and one for its proof. Spreading the k blocks over the wait, instead of making them at its start, might save one.
+- **Slow links.** With 10% frozen, a tenth of the uploads waited 12 s for their deal's block, probably for frozen witnesses.
+- **After a partition**, the median was still 3.7 s instead of 2.2 s half a minute later, with every stage slower. The cause was not traced.
+- **An overload still closes volumes:** 25 in five minutes at half the CPU, a few of them because they were full, and 10 with a release. That was not compared with version 4 on real processes.
 - **Three failed holders** have no reporter, so their deals wait 15 s. That is 0.1% of the volumes with a tenth frozen, and 0.8% with a fifth.
 - **A pause of half a second** closes an active volume. Hosts that lose a quarter of their time have such pauses.
 - **A released upload starts again**, so it takes its time so far, about 1.2 s, and a whole second attempt.
