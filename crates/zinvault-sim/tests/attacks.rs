@@ -2,7 +2,7 @@
 
 use zinvault_sim::adversaries::HolderStrategy;
 use zinvault_sim::report::{Property, Report};
-use zinvault_sim::scenarios::{Scenario, ScenarioOptions};
+use zinvault_sim::scenarios::{Condition, Scenario, ScenarioOptions};
 use zinvault_sim::sweep::run_seeds;
 
 fn run_on_ten_nodes(scenario: Scenario, seed_count: u64, options: ScenarioOptions) -> Report {
@@ -127,4 +127,13 @@ fn plain_epow_yields_to_junk_erases_buried_blocks_and_strands_the_last_uploads()
     assert!(run_baseline(Scenario::JunkMining).extra_figures["attacker_block_share"] > 0.6);
     assert_eq!(run_baseline(Scenario::Partition).violated_properties, [Property::Agreement]);
     assert!(run_baseline(Scenario::LoadSwing).extra_figures["never_saved_fraction"] > 0.0);
+}
+
+#[test]
+#[should_panic(expected = "known issue: distant operators win less than their share of the blocks")]
+fn distant_tenth_of_the_weight_wins_its_share_of_the_blocks() {
+    let (nodes, blocks, uploads_per_minute, condition) = (Some(30), Some(4), Some(100), Condition::Distant);
+    let options = ScenarioOptions { nodes, blocks, uploads_per_minute, condition, ..ScenarioOptions::default() };
+    let share = run_seeds(Scenario::Latency, 0..2, &options, |_| ()).extra_figures["mean_attacker_block_share"];
+    assert!(share > 0.08, "known issue: distant operators win less than their share of the blocks: {share}");
 }
