@@ -21,5 +21,5 @@ The limit is now 15 minutes while voters with over a third of the weight are lat
 a release moves the deal to idle operators. Some limit stays, since one saboteur can hold a deal for as long as a real overload lasts.
 Test: `deal_of_overloaded_holders_is_not_released`.
 
-The first test still released deals in some seeds, three of five in version 5. In each case one sealer of the volume was late, and the others had finished.
+The first test still released deals in some seeds, three of five in version 5. In the four releases that were traced, one sealer of the volume held it back.
 From version 5, late voters with over a third of the weight therefore suffice, whichever of the volume's sealers are late. None of the five seeds then released a deal.

@@ -58,18 +58,29 @@ The last seal follows the deal by 0.02 blocks on average, instead of 1.9 (sphere
 The other rows had slots that a volume's sealers shared by their clocks, so that its deals would wait half a slot for the last of them instead of three quarters. That took a quarter more batches.
 
 
+The same binary on 12 real operators, with 1,200 files of 280 KB a minute and one run each. Builds shared the machine. The two independent runs had blocks of 0.20 and 0.15 s, which is about 0.35 s of their difference.
+
+| links of 0 to 200 ms | preseals | receipt, p50 / p99 | transfer, mean / p99 | deal's block to confirmation, mean | seals in the deal's block |
+| --- | --- | --- | --- | --- | --- |
+| independent | off | 2.85 / 3.56 | 0.62 / 0.86 | 1.65 | 0% |
+| | on | 2.00 / 2.62 | 0.66 / 1.14 | 0.92 | 99.5% |
+| sphere | off | 3.36 / 3.90 | 0.53 / 0.72 | 2.06 | 0% |
+| | on | 2.82 / 3.61 | 0.55 / 0.78 | 1.41 | 99.1% |
+
+On the sphere, the slowest upload took 5.0 s instead of 4.5 s, and the slowest transfer 1.9 s instead of 1.3 s, probably because of the wait for sealing.
+
 ## What failed
 
 - **A timeout of 0.3 s for the root.** On 1,000 nodes whose hosts lost 23% of their time to other tenants (commit a2bfc6f6), only 27% of the first host's uploads were presealed. The others paid the wait
   and the old path, and their urgent records raised the batches to 388 a second. The guess had been that a wait should not exceed what it saves. But the record needs the same sealing, so waiting
   to the end is always faster. The limit is now 0.9 s, and urgent records keep to the slots. That was not measured again at this size.
-- **A burst on sealers with a 16th of their declared rate** released deals in three of five simulated seeds, and in one without preseals. Each time a single sealer of the volume was late, which the [rule for overloads](burst-releases-deals.md) did not cover.
+- **A burst on sealers with a 16th of their declared rate** released deals in three of five simulated seeds, and in one without preseals. In each release that was traced, a single sealer of the volume was late, which the [rule for overloads](burst-releases-deals.md) now covers.
 - **An empty file** had no presealed piece, and voided the root of its whole batch.
 - **A root without its leaf count** let a holder choose how to cut the tree. Limiting an early check to four roots avoided that, but excluded a tenth of the appends.
 
 ## What stands in the way
 
-- **Fresh uploads won 1% of the blocks** in that run, against 1.9% for the earlier protocol on the same hosts, and 4.2% on hosts with spare CPU. A fresh ticket needs a record of a synced version, a refresh ticket nothing,
+- **Fresh uploads won 1% of the blocks** in that run, against 1.9% for the earlier protocol on the same hosts, which had 4.2% on hosts with spare CPU. A fresh ticket needs a record of a synced version, a refresh ticket nothing,
   and version 5's lottery leaves about 30 ms. A presealed unit now seals its tickets outside the sealing queue. The remedy that remains is a ticket that needs no record, like a refresh ticket. Then nothing but honesty makes a holder store it.
 - **The acknowledgement waits for sealing**, about 40 ms for a batch of the peak on one core with IFMA, and 230 ms without (calculated). Files above 4 MiB and migrations have no preseals.
 - **An attestation takes two blocks** to be recorded, about as long as the check itself.

@@ -59,6 +59,7 @@ mean of 7.1% and a maximum of 11.1%, so that test's limit lies within its own no
 The samples must stay secret until the root is fixed, so announcement, request and proofs are in sequence. One delay would suffice if the sealer pushed
 its new leaf hashes, and the attester sealed 64 secretly chosen chunks itself and compared. The odds against omitted sealing would be the same. But the attester would see no
 stored byte, and only verified bytes may show that a copy exists, so it was not built. It would save about 0.3 s, or 3 s on slow links, once k blocks take less time than the exchange (calculated).
+Version 5 [takes two](early-checks.md).
 
 ## Where the transfer stage goes
 

@@ -55,7 +55,7 @@ Large files were not timed on the sphere. A file of 50 MB on a link of 20 Mbit/s
 
 - **A record needs two crossings of the network.** A block takes 0.2 to 0.3 s to reach the holders, and their records about as long to reach a producer, while blocks are 0.41 s
   apart. Only 9% to 24% of the uploads have their records in the next block. Faster sealing cannot change that. A record that names the deals instead of
-  the block's prefix could, and needs a ledger rule.
+  the block's prefix could, and needs a ledger rule. Version 5 has [preseals](preseal-records.md) for that, and migrates the ticket limit to 32.
 - A standby fetches a small file again if the block overtakes the forwarded copy.
 - Sealing threads keep their niceness of 5. `SCHED_IDLE` was not tried: presealing shares locks with the upload path, which a starved thread would hold.
 - The simulator forwards a large file only once a co-holder has all of it.
