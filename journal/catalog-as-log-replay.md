@@ -1,11 +1,11 @@
 # The catalog as a replay of its log
 
-Status: designed and model-checked. `zinvault_catalog::replay` has the rule that readers apply. `Catalog` does not use it yet.
+Status: in use. [As built](#as-built) has the results, and where the code departs from the design.
 
 ## The problem
 
-The ledger orders an account's entries. The catalog converts that order into times, and repairs the result with series, guards, provisional
-times, intents, confirmations and adoption. Commits are a second write path. One round of fixes grew it from 4,193 to 6,480 lines, and
+The ledger orders an account's entries. Up to commit fe01e26, the catalog converted that order into times, and repaired the result with series, guards, provisional
+times, intents, confirmations and adoption. Commits were a second write path. One round of fixes grew it from 4,193 to 6,480 lines, and
 77 journal entries (model-labelled by title) have four causes in that design. The largest is a killed, resumed or late write that wins.
 
 ## The first proposal, and why it fails
@@ -124,7 +124,7 @@ Each row covers all sequences of puts, deletions, creations, two-path puts and r
 | 3, of the first two kinds | kill, resumption, expiry | 80 | 23,741,165 |
 | 4, of the first three kinds | none | 2,268 | 256,296,213 |
 
-That is 442 million states, in about an hour of CPU time: `cargo test --release -p zinvault-catalog --test write_model -- --ignored --nocapture`.
+Those runs predate atomic writes, a sixth kind that CI's searches of two writes now include. That is 442 million states, in about an hour of CPU time: `cargo test --release -p zinvault-catalog --test write_model -- --ignored --nocapture`.
 Two searches were stopped unfinished: two writes with seven faults at once, at 7 GB of memory, and four writes of all kinds.
 
 CI runs two writes with each kind of fault, and the cases below. Each rule, when it is switched off, has a counterexample. The test prints them.
@@ -157,14 +157,54 @@ CI runs two writes with each kind of fault, and the cases below. Each rule, when
 One rule was found by the search and not on paper. The draft let a resumed write yield to a later one. Two writes did not show the fault, and three did.
 Seven single-line mutations of `replay.rs` were tried too. Three survived the searches with two writes, so CI also has six scenarios with three, and now fails on all seven.
 
+## As built
+
+`Catalog` calls the checked `apply_entry`, `evaluate_condition`, `find_outcome` and `find_successor`, with 96-bit hashes as paths. The loop around them is written twice,
+in `writer.rs` and in the model, so `tests/write_order.rs` repeats the model's counterexamples on the real one.
+
+| the design said | the code does | why |
+| --- | --- | --- |
+| The current version is the last applied one in the replay's state. | An applied change becomes a record with a rank: its block's time, or 1 ms above the position before it. The greatest rank is current. | The B-tree, its merges and all released runs stay as they are. Expiry therefore keeps the earlier rules for hiding names, which a seeded model tests and the exhaustive one does not. |
+| Versions are stored by path. | One record for each location has its entries' ids, key hashes and results. | A condition spans a few seconds, which is one block of the newest run. By path it would search every run. |
+| A listing is a run of many files, evaluated for each look-up. | A listing is one file of about 2 MiB, and its entry is attached to it. It is a run if no key is rejected, and is copied into records otherwise. | The file and the entry are saved together, so `put` waits for one upload instead of two. |
+| An unchanged `put` appends its listing again. | It lists key hashes only: 12 credits a path instead of about 400, and merges never copy them. | A nightly run over a million files. Ranges of paths would be cheaper, but reject writes to paths that `put` does not have. |
+| A renewal is a conditional write. | It repeats records with their old rank, which needs no condition. | It cannot replace anything, and no longer makes a resumed upload fail. |
+| Between sessions, a write yields to a `start_height` above a bound of its own start. | That bound is the block of its own first attempt. | A height that is read from a lagging node could be too low, and lose an acknowledged write. |
+| A large file gets its entry after its receipt. | It is attached, and yields as above. | One path for all sizes. |
+| A checkpoint never absorbs the last new entry. | It includes that location, and the ledger keeps it too. | Otherwise the last entry could never be renewed. |
+| Old spooled writes are converted. | They are sent in their old format. | Two spooled writes of one path need the old rule to stay in order. |
+
+A commit of fe01e26 that lands between a new writer's read and its entry does not fail that entry's condition. An account's programs are upgraded together.
+
+**Import.** The old code's own tests recorded 200 states, with all that it read from them. The new code reads the same from each, before and after a checkpoint.
+That found one difference: version 2 left a flag in some times. `tests/legacy.rs` keeps the 85 smallest of distinct tests.
+
+### The wait of a named upload
+
+The guess that an entry is final about k blocks before its receipt was wrong for version 5. Finality advances several blocks at a time, so both often arrive together.
+These are the differences between the median waits of named and of unnamed uploads in one run, on 14 operators with ordinary links, in three runs each.
+
+| how the writer learns its result | 600 names a minute | 40,000 a minute |
+| --- | --- | --- |
+| it does not (the old model) | -0.24 to +0.01 s | -0.16 to +0.06 s |
+| It polls the final state, and then fetches the new entries (commit a2bfc6f6). | +0.15 to +0.42 s | +0.16 to +0.45 s |
+| It polls the tip at its nearest node, fetches entries at once, and proves one of those states with the receipt's headers. | HINT_LIGHT | HINT_HEAVY |
+
+Readers could instead let an entry ignore all that was recorded after it, which needs no read. A killed writer with a slow save would then replace a write that began a second after its end, so that was not built.
+
+### Size
+
+The catalog had 6,480 lines, and has LINE_COUNT. The aim was 4,500, which was estimated for a design without readers of the tail or of old entries.
+The B-tree has 1,170 lines, records and queries 1,400, readers of earlier releases 900, and renewal 290, none of which the write model affects.
+
 ## Costs and limits
 
-- An acknowledgement needs the entries between `if_version` and its own, and the history of its path only if one of them names that path. They are final about k blocks
-  before the receipt, so this should add no wait (not measured). It does add requests, which an unconditional write has not needed so far. An unnamed upload can skip it, as its path is its content's id.
+- An acknowledgement needs the entries between `if_version` and its own. An unnamed upload skips that, as its path is its content's id.
 - A race of two gateways for one path costs the loser a standalone entry, and another upload's wait. With n of them, the last may need n attempts.
-- A write that is resumed after any other write to its path, a renewal or an unchanged `put` included, gets `409`. The next command no longer publishes a killed one's changes.
+- A write that is resumed after any other write to its path, an unchanged `put` included, gets `409`. The next command no longer publishes a killed one's changes.
 - An abort counts from when the gateway sees it. Until then the write is concurrent with later ones.
 - A name can become unknown, never wrong, shortly before its file expires: when an entry that was stored within minutes of it expires first, and no checkpoint has absorbed them.
   Entries with a day more of term would close that, and need a ledger rule. Expired names leave the listing with their part.
+- After a crash, each resumed upload reads all entries since its acceptance, so the cost is quadratic in the spool: about 15 s of CPU time for 15,000 (estimated).
 - Not modelled: a checkpoint of several runs (an expired run is a gap, and a merge may drop only an expired prefix, which raises the horizon), listings as files of their own,
   the deferred list, the import, key rotation, charges, and the choice of `NAME~2`. Histories have at most four writes, and states are compared by 64-bit hashes.

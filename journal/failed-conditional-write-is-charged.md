@@ -16,3 +16,5 @@ A version under the intended path would appear in `ls --versions` and `--as-of`,
 files with a receipt expire, such as that of an interrupted `PutObject`. A fix needs a new kind of catalog record.
 
 Expected failures: `conditional_write_that_loses_a_race_costs_nothing`, `stopped_path_covers_the_file_of_a_failed_conditional_write`.
+
+Since [the catalog is a replay of its log](catalog-as-log-replay.md), a rejected write is a version of its path that was never current, so `renew --stop PATH` covers it. The charge remains.

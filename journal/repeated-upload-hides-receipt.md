@@ -13,3 +13,5 @@ polls with the same request, and an outage looks like the loss of all copies. Th
 saved again, which is the worse error. So that change was rejected without being written. A fix needs an id in every receipt request, which would break existing clients.
 
 Expected failure: `request_without_name_id_keeps_its_receipt_during_a_repeated_upload`.
+
+Since then, a gateway that has the earlier upload in memory gives its receipt to a request without a token or an `account_id`, and puts the `account_id` into the `Location` of the repeated upload. That test passes. A gateway that has not seen the earlier upload cannot tell such a request from its sender's.

@@ -7,3 +7,5 @@ Found by `scripts/measure-client.sh resume 200000`, once, on version 2.
 - **Found instead.** A [second kill](twice-resumed-commit-paid-twice.md) made a commit pay again, which is fixed. And if other writers are active, or under protocol version 3, a resumed commit moves its times back to the catalog's clock. If the killed process's clock was ahead of that, the parts get other bytes and are paid again.
 - **Why that stays.** With the paid parts, the killed `put` would [replace later writes](fast-clock-killed-put-wins.md). No other fix was tried.
 - **Test.** `backdated_commit_of_a_fast_clock_pays_for_no_part_again` is expected to fail.
+
+Ended by [the catalog as a replay of its log](catalog-as-log-replay.md), which resumes no commit.
