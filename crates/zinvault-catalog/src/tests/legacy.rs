@@ -115,3 +115,25 @@ async fn released_outbox_and_spool_replace_only_what_preceded_them() {
         assert_eq!((file.deals.len(), file.history.len(), file.rejected_versions.len()), (1, 2, 1));
     }
 }
+
+/// Under protocol version 2, `deed` had file 1 from time 10, was deleted at 20, and had file 2 from 30.
+#[tokio::test]
+async fn overwritten_deletion_of_version_2_is_found_in_earlier_heads_or_reported() {
+    let recordings: Vec<RecordedCatalog> = read_fixture("catalogs");
+    let fixture =
+        recordings.iter().find(|it| it.test_name.starts_with("overwritten_deletion")).unwrap().open_fixture().await;
+    let catalog = fixture.open_catalog();
+    let last_head_id = catalog.fetch_view().await.unwrap().revision_id().unwrap();
+    let deleting_head_id = catalog.read_revision(last_head_id).await.unwrap().previous_id.unwrap();
+    fixture.publish_file("map", &make_deal(3)).await;
+    let list_sizes_at = async |time_ms| {
+        let reader = fixture.open_catalog();
+        let view = reader.fetch_view().await.unwrap().rewind_tree(&reader, b"deed", time_ms).await.ok()?;
+        Some(Vec::from_iter(list_sizes(&view, "").await.into_iter().map(|(_, size)| size)))
+    };
+    for (time_ms, expected) in [(5, vec![]), (15, vec![1]), (25, vec![]), (35, vec![2])] {
+        assert_eq!(list_sizes_at(time_ms).await, Some(expected), "{time_ms}");
+    }
+    fixture.store.0.lock().files.remove(&deleting_head_id);
+    assert_eq!([list_sizes_at(25).await, list_sizes_at(35).await], [None, Some(vec![2])]);
+}
