@@ -188,13 +188,21 @@ These are the differences between the median waits of named and of unnamed uploa
 | --- | --- | --- |
 | it does not (the old model) | -0.24 to +0.01 s | -0.16 to +0.06 s |
 | It polls the final state, and then fetches the new entries (commit a2bfc6f6). | +0.15 to +0.42 s | +0.16 to +0.45 s |
-| It polls the tip at its nearest node, fetches entries at once, and proves one of those states with the receipt's headers. | HINT_LIGHT | HINT_HEAVY |
+| It polls the tip at its nearest node, fetches entries at once, and proves one of those states with the receipt's headers. | -0.13 to 0.00 s | -0.13 to +0.06 s |
+
+The last row's p99 differed by -0.05 to +0.88 s, and the old model's by -0.08 to +0.31 s. A receipt that proves none of the polled states falls back on the second row, which is the likely cause (not measured).
 
 Readers could instead let an entry ignore all that was recorded after it, which needs no read. A killed writer with a slow save would then replace a write that began a second after its end, so that was not built.
 
+### Other figures
+
+Old and new were run alternately, three times each. Adding 100 files to a million costs 50,368 credits instead of 52,720 at the median, and takes 15 ms instead of 34.
+`put` of 10,000 small files on ordinary links takes 15.7 to 20.2 s instead of 19.4 to 24.6. A page of 1,000 among 10,000 entries is slower: 0.87 to 1.05 ms instead of 0.71 to 0.86.
+Names add 1.89% to a filing's price instead of 1.68%.
+
 ### Size
 
-The catalog had 6,480 lines, and has LINE_COUNT. The aim was 4,500, which was estimated for a design without readers of the tail or of old entries.
+The catalog had 6,480 lines, and has 6,250. The aim of 4,500 is missed.
 The B-tree has 1,170 lines, records and queries 1,400, readers of earlier releases 900, and renewal 290, none of which the write model affects.
 
 ## Costs and limits
