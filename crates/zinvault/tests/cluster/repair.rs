@@ -116,9 +116,10 @@ fn a_tenth_of_thirty_operators_fail_at_peak_load_with_production_timing() {
 /// The replacement can reach a holder only inside a minority, so its first seal record lands on a fork that loses.
 #[test]
 fn repair_without_uploads_survives_a_reorg_that_drops_its_record() {
-    // The minority needs up to seven blocks to reconnect, to record the copy and to pass its scan audit.
+    // The minority needs up to 20 s to reconnect, to record the copy and to pass its scan audit. It must not reach the
+    // cap before, and its blocks are nearly as fast as the majority's.
     let devnet =
-        Devnet::start(&format!("--operators 10 --set standby_count=0 --set confirmation_depth=9 {SLOW_PACE_OPTIONS}"));
+        Devnet::start(&format!("--operators 10 --set standby_count=0 --set confirmation_depth=18 {SLOW_PACE_OPTIONS}"));
     let files = save_files(&devnet, 1, 3_000_000);
     let [dead_node, first_holder, second_holder] = files[0].holders[..] else { panic!("expected three holders") };
     let other_nodes = list_other_nodes(&devnet, &files[0].holders);
