@@ -17,3 +17,5 @@ a witness compute challenges in advance. Blocks give no weight, so receipts are 
 No rule reaches 20% while tickets decide the producer. The owner of the best ticket may be offline, so a witness must be free to sign a worse one, and nobody can prove that it
 had received the better one. A coalition thus wins more than its share of the heights that it witnesses, and its share of the others. Fixing the producer in advance
 removes the choice, and the lottery with it.
+
+Version 5 has that challenge, and bounds the tickets among which a witness can choose. See [blocks as fast as they travel](self-clocked-blocks.md#the-adversary).
