@@ -86,7 +86,7 @@ calculated). So deltas are appended until they reach half the snapshot. A delta 
 add 7 MB. That gives 410 deltas and 13 snapshots a day. A peer's request replaces a snapshot that lags by four deltas, so a peer that
 keeps asking raises the writes to about 100 GB.
 
-Two costs remain. Without its deltas, after damage or a downgrade, a restart reads all blocks since the whole snapshot into memory before it
+Two costs remained, of which the first is [fixed](#version-5). Without its deltas, after damage or a downgrade, a restart reads all blocks since the whole snapshot into memory before it
 replays them: up to 32 intervals of 96 MiB instead of one (calculated). A limit on those blocks would discard final blocks on every node after
 a common fault, so the replay has to read them one at a time. And the one task that serves catching-up peers writes the replacement
 snapshot itself, so their block requests wait for that write.
@@ -116,3 +116,19 @@ with the existing request, and are therefore not verified against the ledger. A 
 It does not hang: it finished after 802 s, against 544 s with a third of them silent and 439 s with voters that refuse, in three runs that starved
 each other of CPU. With refusing voters, three other runs took 96 to 116 s. So the wait grows with the connected peers that serve nothing, and
 asking a second peer after a short time would bound it.
+
+## Version 5
+
+[Failure blocks](bounded-failure-blocks.md), [the archive's limit](repair-capacity.md), [audit answers](audit-budget.md) and [the rate of a real repair](repair-rate.md) have their own entries.
+
+**Restart.** On a quiet machine, with the same generated data of version 4 and alternating runs, fe01e26 took 8.1 to 11.5 s to its first look-up, and this release 5.3 to 6.9 s. One of the three
+runs of fe01e26 exceeded the benchmark's time limit and has no figure. So the slower restarts above were the machine's load. The first HTTP response comes after 4.4 to 5.1 s, and the second decoding still stands in the way of 5 s.
+
+**Memory.** A volume that can take no further deal drops its accumulator at its next write, which an audit causes within about a day. With the new digest of keys, the state went from 738 to 670 MiB.
+The `Saved` path stays, because parity recovery needs it.
+
+**The file index.** Each new volume has a hash chain over the 8-byte keys of its deals, with one value for each unsaved append, so that a release can return to it. A sum of hashes would need no such
+values, but can be forged for large sets. Volumes with deals of version 4 have no digest, since the ledger no longer has those deals, and still cost 148 bytes a file.
+
+**Lost deltas.** The store now applies the blocks itself after every 256 MiB, and hands the engine a later snapshot. A lazy list of blocks would have needed a second way to look ahead for the last certificate.
+After a block that does not apply, such as the first after a restart without a quorum, the engine still gets all the rest.

@@ -25,7 +25,8 @@ estimate would bias the new one.
 
 ## Result
 
-AUDIT_RESULT
+The `aged` benchmark opens one audit of each of 600 operators and encodes the answers with paths of full length: 9.3 GB a day for 1.37 million audited
+copies. The 41 GB of version 4 were calculated. A test shows that both versions scan the same number of chunks.
 
 The cost is in the samples. A holder that lacks a small part of a copy and cannot get the plaintext now meets 64 samples an hour instead of 752. Its
 co-holders' spot checks draw about 140,000 in that hour.
