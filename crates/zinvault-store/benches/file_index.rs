@@ -49,7 +49,7 @@ fn measure_backfill_s(volume_count: u32) -> f64 {
     std::thread::scope(|scope| {
         scope.spawn(|| {
             while !is_filled.load(Ordering::Relaxed) {
-                index.compact(|| is_filled.load(Ordering::Relaxed)).unwrap();
+                index.compact(|| false).unwrap();
                 std::thread::sleep(Duration::from_millis(100));
             }
         });
