@@ -60,3 +60,6 @@ full. Holders could look a renewal up in their index, but they cannot tell an en
 therefore pass the limit, at the normal price. The limit holds against growth, not against an account that pays to exceed it.
 
 A network without any failure or exit keeps its declared rates, and one whose operators get fewer than four volumes from a failure too.
+
+A full disk at first counted with a rate of zero. Once most disks were full, an upload then failed with 507 and the advice to add sealing rate, where earlier releases let it wait
+for space. The test of full disks caught that. Full disks now leave the limit alone, so the estimate is too low while they keep operators from repairing.

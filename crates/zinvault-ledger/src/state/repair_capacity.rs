@@ -108,13 +108,13 @@ impl State {
     ///
     /// The loss is a tenth of the capacity, or the median operator's if that is more. All capacity counts with the median
     /// sealing rate for each byte. So under half of the capacity cannot move the result beyond the others' values, by its
-    /// declarations, its tests, its reports of full disks or its number of operators.
+    /// declarations, its tests or its number of operators. A full disk changes nothing, since it only delays uploads.
     pub fn estimate_repair_capacity(&self) -> Option<RepairCapacity> {
         let saturate = |value: u128| u64::try_from(value).unwrap_or(u64::MAX);
         let is_counted =
             |it: &&Operator| it.membership == Membership::Active && !it.is_suspended && it.active_capacity_bytes > 0;
         let rates = Vec::from_iter(self.list_operators().filter(is_counted).map(|operator| {
-            let rate = if operator.is_disk_full { 0 } else { u128::from(operator.get_counted_sealing_rate()) };
+            let rate = u128::from(operator.get_counted_sealing_rate());
             let capacity_bytes = operator.active_capacity_bytes;
             (saturate(rate * REFERENCE_CAPACITY_BYTES / u128::from(capacity_bytes)), capacity_bytes)
         }));
@@ -194,13 +194,13 @@ mod tests {
     }
 
     #[test]
-    fn tiny_operators_and_full_disks_of_a_minority_do_not_move_the_limit() {
+    fn tiny_operators_and_full_disks_do_not_move_the_limit() {
         let expected_gib = compute_limit_gib(&[1_024; 11], 0);
         for tiny_count in [1, 9, 40] {
             let limit_gib = compute_limit_gib(&[vec![1_024; 11], vec![4; tiny_count]].concat(), 0);
             assert!(limit_gib.abs_diff(expected_gib) < expected_gib / 50, "{limit_gib} and {expected_gib} GiB");
         }
-        assert_eq!([5, 6].map(|full_count| compute_limit_gib(&[1_024; 11], full_count)), [expected_gib, 0]);
+        assert_eq!([5, 6, 11].map(|full_count| compute_limit_gib(&[1_024; 11], full_count)), [expected_gib; 3]);
     }
 
     #[test]
