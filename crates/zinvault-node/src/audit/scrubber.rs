@@ -88,7 +88,7 @@ impl DamagedVolume {
             return Some(true);
         }
         // Healing that succeeds after failures has yet to be disproved.
-        if error.is_some() || self.disk_failure_count + 1 < MAX_DISK_FAILURE_COUNT || self.has_healed {
+        if error.is_some() || self.disk_failure_count < MAX_DISK_FAILURE_COUNT - 1 || self.has_healed {
             self.disk_failure_count = self.disk_failure_count.saturating_add(1);
         }
         self.has_healed = error.is_none();
@@ -291,6 +291,12 @@ mod tests {
             };
             volume.record_attempt(Instant::now(), Duration::from_secs(1), error.as_ref())
         })
+    }
+
+    #[test]
+    fn copy_that_a_sweep_has_given_up_takes_the_result_of_a_running_attempt() {
+        let mut volume = DamagedVolume { disk_failure_count: u32::MAX, ..DamagedVolume::new(Instant::now()) };
+        assert_eq!(volume.record_attempt(Instant::now(), Duration::from_secs(1), None), Some(false));
     }
 
     #[test]

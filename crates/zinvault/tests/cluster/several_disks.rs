@@ -84,5 +84,10 @@ fn disks_are_added_lost_and_drained_and_only_the_copies_of_the_lost_ones_move() 
     }
     let (file_id, config) = (&kept[0].0.file_id, &devnet.cluster.clients[0].config);
     crate::harness::run_command(&[&"audit", file_id, &"--config", config]);
-    assert_eq!(devnet.get_counter(0, "healed_chunks"), Some(0));
+    // The node may heal a lost copy onto another disk before it deletes that copy.
+    let log = fs::read_to_string(devnet.get_path("nodes/0/node.log")).unwrap();
+    assert!(log.contains("node started"));
+    for (_, volume_id) in kept.iter().chain(&new_files) {
+        assert!(!log.contains(&format!("healed a damaged copy volume_id={volume_id} ")), "volume {volume_id}");
+    }
 }
