@@ -18,6 +18,9 @@ that has been allocated again. A node without `[[storage.disks]]` makes its call
 
 **A failed disk's copies are reported, not healed onto the others.** Healing 150 GB at 48 MiB/s takes 52 minutes (calculated), and the network's replacements work in parallel.
 
+**A volume's packs share a disk.** At first each pack chose its own, so a copy under refresh depended on two disks, and a refresh copy on a failed disk could never finish although the old copy was intact.
+That happened in 3 of 10 runs of the cluster test. Now a pack joins the others of its volume while their disk has room, and a refresh copy restarts if only its own disk fails.
+
 **A move copies without a lock.** It switches files under the log's lock, if no write has happened meanwhile. Holding that lock for a gigabyte would stall the volume's receipts.
 
 ## Results

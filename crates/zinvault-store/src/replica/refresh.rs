@@ -93,6 +93,7 @@ impl ReplicaStore {
     ) -> StoreResult<()> {
         ensure_argument(!sealed.is_empty(), || format!("the refresh window at position {first_position} is empty"))?;
         let checksum = blake3::hash(sealed.as_flattened()).into();
+        self.discard_failed_refresh(volume_id)?;
         let slot = self.get_slot(volume_id)?;
         let mut log = slot.log.lock();
         let volume = slot.get_snapshot();
@@ -109,6 +110,7 @@ impl ReplicaStore {
     /// Returns `None` if positions are missing or fail their checksum. [`StoredVolume::list_missing_refresh_ranges`]
     /// then lists them. After a commit, the next window starts a new refresh copy.
     pub fn commit_refresh(&self, source: &StoredVersion) -> StoreResult<Option<Arc<StoredVersion>>> {
+        self.discard_failed_refresh(source.volume_id())?;
         let slot = self.get_slot(source.volume_id())?;
         let mut log = slot.log.lock();
         let volume = slot.get_snapshot();
@@ -136,6 +138,15 @@ impl ReplicaStore {
         // In this order, a torn append never leaves a version whose pack later windows would overwrite.
         let records = [LogRecord::ClearRefresh, LogRecord::AddVersion { number, base_number: source.number, delta }];
         slot.append_records(&mut log, &records, Durability::Immediate)?.get_version(number).map(Some)
+    }
+
+    /// Discards a refresh copy whose disk has failed while the old copy is intact, so that it restarts on another disk.
+    fn discard_failed_refresh(&self, volume_id: VolumeId) -> StoreResult<()> {
+        let volume = self.get_slot(volume_id)?.get_snapshot();
+        match volume.refresh.pack_number() {
+            Some(number) if volume.files.get_pack(number).has_failed_alone() => self.discard_refresh(volume_id),
+            _ => Ok(()),
+        }
     }
 
     /// Deletes the unfinished refresh copy, if there is one.

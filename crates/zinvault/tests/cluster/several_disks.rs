@@ -59,9 +59,12 @@ fn disks_are_added_lost_and_drained_and_only_the_copies_of_the_lost_ones_move() 
     let [absent_path, hung_path] = ["a", "b"].map(|name| devnet.get_path(name));
     assert!(["a", "b", "c", "d"].iter().all(|name| list_packs(&devnet.get_path(name)).len() >= 3));
 
-    let is_lost =
-        |(_, volume_id): &(SavedFile, String)| has_pack(&absent_path, volume_id) || has_pack(&hung_path, volume_id);
-    let (lost, kept): (Vec<_>, Vec<_>) = files.into_iter().partition(is_lost);
+    let is_on_disks =
+        |names: [&str; 2], volume_id: &str| names.iter().any(|it| has_pack(&devnet.get_path(it), volume_id));
+    let (affected, kept): (Vec<_>, Vec<_>) = files.into_iter().partition(|(_, id)| is_on_disks(["a", "b"], id));
+    // A refresh copy that starts during a move may lie on another disk. Its volume is then either replaced or intact.
+    let (split, lost): (Vec<_>, Vec<_>) = affected.into_iter().partition(|(_, id)| is_on_disks(["c", "d"], id));
+    assert!(lost.len() > split.len());
     let failure_time = Instant::now();
     fs::rename(&absent_path, devnet.get_path("detached")).unwrap();
     // Opening a FIFO blocks until it has a writer.
@@ -82,8 +85,10 @@ fn disks_are_added_lost_and_drained_and_only_the_copies_of_the_lost_ones_move() 
         assert!(devnet.get_holders(&file.file_id).contains(&0), "node 0 has lost volume {volume_id}");
         assert!(["d", "e"].iter().any(|name| has_pack(&devnet.get_path(name), volume_id)));
     }
-    let (file_id, config) = (&kept[0].0.file_id, &devnet.cluster.clients[0].config);
-    crate::harness::run_command(&[&"audit", file_id, &"--config", config]);
+    for (file, _) in split.iter().chain(&kept[..1]) {
+        assert_eq!(devnet.get_holders(&file.file_id).len(), 3);
+        crate::harness::run_command(&[&"audit", &file.file_id, &"--config", &devnet.cluster.clients[0].config]);
+    }
     // The node may heal a lost copy onto another disk before it deletes that copy.
     let log = fs::read_to_string(devnet.get_path("nodes/0/node.log")).unwrap();
     assert!(log.contains("node started"));

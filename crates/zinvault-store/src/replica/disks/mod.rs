@@ -202,10 +202,24 @@ impl Disks {
         (0..self.disks.len()).find(|index| !placement.listed_indices.contains(index))
     }
 
+    /// Lists the disk of each of the volume's packs.
+    fn list_disk_indices(&self, volume_id: VolumeId) -> Vec<usize> {
+        let locations = &self.placement.lock().locations;
+        locations.range((volume_id, 0)..=(volume_id, PackNumber::MAX)).map(|(_, it)| it.disk_index).collect()
+    }
+
     /// Chooses among the disks that satisfy `is_eligible`, in proportion to their free space.
-    fn choose_disk(&self, is_eligible: impl Fn(usize, &DiskStatus) -> bool) -> Option<usize> {
+    ///
+    /// A disk that has a pack of `volume_id` and room for more comes first, so that a copy depends on only one disk.
+    fn choose_disk(&self, volume_id: VolumeId, is_eligible: impl Fn(usize, &DiskStatus) -> bool) -> Option<usize> {
         let statuses = self.list_statuses().into_iter().enumerate();
         let choices = Vec::from_iter(statuses.filter(|(index, it)| it.takes_copies() && is_eligible(*index, it)));
+        let used_indices = self.list_disk_indices(volume_id);
+        if let Some((index, _)) =
+            choices.iter().find(|(index, it)| used_indices.contains(index) && it.free_bytes > it.get_headroom())
+        {
+            return Some(*index);
+        }
         let get_rank = |it: &DiskStatus| (it.free_bytes <= it.get_headroom(), it.sync_duration >= SLOW_SYNC_DURATION);
         let best_rank = choices.iter().map(|(_, status)| get_rank(status)).min()?;
         let weights = choices.iter().filter(|(_, status)| get_rank(status) == best_rank);
@@ -256,9 +270,7 @@ impl ReplicaStore {
     /// otherwise yields `None`. So does every volume without configured disks.
     pub fn is_on_disk(&self, volume_id: VolumeId, predicate: impl Fn(&DiskStatus) -> bool) -> Option<bool> {
         let disks = self.environment.disks.as_ref().filter(|_| self.contains_volume(volume_id))?;
-        let locations =
-            disks.list_pack_numbers(volume_id).into_iter().filter_map(|it| disks.find_location((volume_id, it)));
-        let mut indices = Vec::from_iter(locations.map(|location| location.disk_index));
+        let mut indices = disks.list_disk_indices(volume_id);
         if indices.is_empty() {
             indices.push(disks.find_unlisted_index()?);
         }

@@ -77,7 +77,7 @@ impl ReplicaStore {
                 && index != source.disk_index
                 && !disks.placement.lock().duplicates.contains(&(key, index))
         };
-        let Some(target_index) = disks.choose_disk(has_room) else { return Ok(false) };
+        let Some(target_index) = disks.choose_disk(key.0, has_room) else { return Ok(false) };
         let result = disks.copy_pack((key, length), [source.disk_index, target_index], is_cancelled);
         let result =
             result.and_then(|is_copied| Ok(is_copied && self.switch_location(disks, key, source, target_index)?));

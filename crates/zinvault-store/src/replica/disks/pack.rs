@@ -40,7 +40,9 @@ impl Disks {
         }
         let (error_kind, chosen_index) = match access {
             Access::Read => (io::ErrorKind::NotFound, None),
-            Access::Write(_) => (io::ErrorKind::StorageFull, self.choose_disk(|_, status| status.free_bytes > 0)),
+            Access::Write(_) => {
+                (io::ErrorKind::StorageFull, self.choose_disk(key.0, |_, status| status.free_bytes > 0))
+            }
         };
         let disk_index =
             chosen_index.ok_or(io::Error::from(error_kind)).with_path("find a disk for", &default_file.path)?;
@@ -148,6 +150,18 @@ impl PackFile {
         let Some(Location { disk_index, .. }) = disks.find_location(self.key) else { return Ok(0) };
         let result = self.run_operation(disks, Access::Read, |file| file.get_length());
         result.or_else(|error| disks.disks[disk_index].get_status().fault.map(|_| 0).ok_or(error))
+    }
+
+    /// Returns whether the pack's disk is faulty, while the volume has other packs, all on healthy disks.
+    pub fn has_failed_alone(&self) -> bool {
+        let Some(disks) = &self.disks else { return false };
+        let is_faulty = |index: usize| disks.disks[index].get_status().fault.is_some();
+        let own_index = disks.find_location(self.key).map(|location| location.disk_index);
+        let mut other_indices = disks.list_disk_indices(self.key.0);
+        other_indices.iter().position(|index| Some(*index) == own_index).map(|it| other_indices.remove(it));
+        own_index.or_else(|| disks.find_unlisted_index()).is_some_and(is_faulty)
+            && !other_indices.is_empty()
+            && !other_indices.into_iter().any(is_faulty)
     }
 
     pub fn remove(&self) -> StoreResult<()> {

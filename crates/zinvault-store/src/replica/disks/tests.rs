@@ -144,6 +144,42 @@ fn an_absent_disk_costs_only_its_packs_and_is_never_recreated() {
     assert_eq!(list_pack_volumes(&path), lost_ids[1..]);
 }
 
+fn write_refresh_copy(store: &ReplicaStore, volume_id: VolumeId) {
+    let chunks = seal_files(&[FILE_SIZE], 2).remove(0).sealed.chunks;
+    store.write_refresh_window(volume_id, 0, zinvault_seal::Hash([2; 32]), &chunks).unwrap();
+}
+
+#[test]
+fn a_refresh_copy_lies_on_the_disk_of_its_volume_also_after_a_move() {
+    let root = create_root();
+    let store = open_store(root.path(), &[]).unwrap();
+    write_volumes(&store, 0..2);
+    (0..2).for_each(|volume_id| write_refresh_copy(&store, volume_id));
+    drop(store);
+    let store = open_pair(root.path());
+    assert_eq!(store.move_packs(&|| false), 4);
+    write_volumes(&store, 2..3);
+    write_refresh_copy(&store, 2);
+    let mut volume_ids = ["a", "b"].map(|name| list_pack_volumes(&root.path().join(name)));
+    volume_ids.iter_mut().for_each(Vec::dedup);
+    assert_eq!(volume_ids.concat().len(), 3, "{volume_ids:?}");
+}
+
+#[test]
+fn a_refresh_copy_restarts_if_only_its_own_disk_fails() {
+    let root = create_root();
+    write_volumes(&open_store(root.path(), &[("a", None, false)]).unwrap(), 0..1);
+    write_refresh_copy(&open_store(root.path(), &[("a", Some(1), false), ("b", None, false)]).unwrap(), 0);
+    let store = open_pair(root.path());
+    assert_eq!(store.count_disk_packs(), [1, 1]);
+    fs::remove_dir_all(root.path().join("b")).unwrap();
+    wait_for_fault(&store, 1, |fault| fault.is_some());
+    let source = store.get_volume(0).unwrap().unwrap().versions()[0].clone();
+    assert!(store.commit_refresh(&source).unwrap().is_none());
+    write_refresh_copy(&store, 0);
+    assert!(store.commit_refresh(&source).unwrap().unwrap().find_damage(None).unwrap().is_empty());
+}
+
 #[test]
 fn an_empty_mount_point_is_no_new_disk() {
     let root = create_root();
