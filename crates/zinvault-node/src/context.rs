@@ -47,6 +47,7 @@ pub struct NodeContext {
     pub(crate) missed_orders: crate::withholding::MissedOrders,
     pub(crate) stall_probe: crate::withholding::StallProbe,
     pub(crate) old_chain: crate::chain::OldChainCache,
+    pub(crate) saving_trace: crate::saving_trace::SharedSavingTrace,
     pub(crate) supervisor: Supervisor,
 }
 

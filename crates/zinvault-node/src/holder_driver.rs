@@ -70,10 +70,13 @@ impl Driver {
             // A job's last version must precede its result.
             versions.extend(std::iter::from_fn(|| progress_receiver.try_recv().ok()));
             let events = versions.into_iter().map(|progress| Event::VersionSealed(progress.into())).chain(results);
-            let view = views.borrow_and_update().clone();
+            let (events, view) = (Vec::from_iter(events), views.borrow_and_update().clone());
+            if let Some((trace, own_id)) = self.context.saving_trace.as_ref().zip(self.context.operator_id) {
+                trace.lock().record_inputs(own_id, &view, &events);
+            }
             holder.query(|holder, now_ms| {
                 holder.handle_view(now_ms, get_current_time_ms(), view);
-                events.for_each(|event| holder.handle_event(now_ms, event));
+                events.into_iter().for_each(|event| holder.handle_event(now_ms, event));
             });
         }
     }

@@ -23,6 +23,7 @@ pub mod metrics;
 mod node;
 pub mod query;
 mod replica_disks;
+mod saving_trace;
 mod sealer;
 mod services;
 mod tasks;
@@ -33,6 +34,7 @@ pub use self::audit::AttestationRequest;
 pub use context::{NodeContext, report_store_error};
 pub use http::arrivals::BlockArrival;
 pub use node::Node;
+pub use saving_trace::{SavingEvent, SavingStep};
 #[cfg(any(test, feature = "test-utils"))]
 pub use sealer::test_utils::SealerFixture;
 pub use zinvault_http::run_blocking;

@@ -68,6 +68,7 @@ impl Node {
         let shutdown = CancellationToken::new();
         let context = Arc::new(NodeContext {
             staging: StagingStore::open(&config.data_dir.join("staging"))?,
+            saving_trace: config.devnet.is_some().then(Default::default),
             config,
             genesis,
             network_id,

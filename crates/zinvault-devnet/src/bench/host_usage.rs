@@ -56,6 +56,12 @@ impl HostUsage {
         let [.., disk_wait, idle] = self.cpu_ticks;
         1.0 - (disk_wait + idle) as f64 / self.cpu_ticks.iter().sum::<u64>().max(1) as f64
     }
+
+    /// Returns the share of the CPUs' time that went to other tenants.
+    pub fn get_stolen_share(&self) -> f64 {
+        let [.., stolen, _, _] = self.cpu_ticks;
+        stolen as f64 / self.cpu_ticks.iter().sum::<u64>().max(1) as f64
+    }
 }
 
 /// Sums the growth of one process's counters.

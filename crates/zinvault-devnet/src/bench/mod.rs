@@ -13,6 +13,7 @@ mod record;
 mod report;
 pub mod resources;
 mod samples;
+mod saving_path;
 mod scrape;
 mod stages;
 mod statistics;

@@ -193,6 +193,8 @@ mod tests {
             receipt_offset: Duration::from_secs(receipt_s),
             stage_durations: None,
             seal_distance: 1,
+            volume_id: 1,
+            end_chunk: 1,
         });
         let load_periods = [0, 90].map(|start_s| Duration::from_secs(start_s)..Duration::from_secs(start_s + 30));
         assert_eq!(compute_saved_per_minute(&files, &load_periods), 3);

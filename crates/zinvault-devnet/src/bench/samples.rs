@@ -9,12 +9,13 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use zinvault_client::Stage;
 use zinvault_ledger::Hash;
-use zinvault_ledger::ids::Height;
-use zinvault_node::BlockArrival;
+use zinvault_ledger::ids::{Height, VolumeId};
+use zinvault_node::{BlockArrival, SavingEvent};
 
 use super::Run;
 use super::failure::FaultSamples;
 use super::host_usage::HostUsage;
+use super::saving_path::SavingSeries;
 use super::statistics::{SavedFile, Violations};
 use crate::DelayRange;
 use crate::probe::get_json;
@@ -31,6 +32,8 @@ pub struct UploadSample {
     pub client_index: usize,
     pub size: usize,
     pub stage_ms: Option<[u64; STAGE_COUNT]>,
+    pub volume_id: VolumeId,
+    pub end_chunk: u64,
 }
 
 impl UploadSample {
@@ -49,6 +52,8 @@ impl From<&SavedFile> for UploadSample {
             client_index: file.client_index,
             size: file.size,
             stage_ms: file.list_stage_durations().map(|durations| durations.map(to_ms)),
+            volume_id: file.volume_id,
+            end_chunk: file.end_chunk,
         }
     }
 }
@@ -77,6 +82,7 @@ pub struct HostSamples {
     pub uploads: Vec<UploadSample>,
     pub migrated_files: Vec<UploadSample>,
     pub blocks: Vec<BlockSample>,
+    pub saving_series: Vec<SavingSeries>,
     pub usage: HostUsage,
     pub failure: FaultSamples,
 }
@@ -89,7 +95,8 @@ impl HostSamples {
             let arrivals = get_json::<Vec<BlockArrival>>(&run.http, format!("{}/v1/arrivals", node.process.url));
             (node.index, arrivals.await.unwrap_or_default())
         }));
-        let (responses, statistics) = (responses.await, run.statistics.lock());
+        let (responses, saving_series) = tokio::join!(responses, collect_saving_series(run));
+        let statistics = run.statistics.lock();
         let mut blocks: BTreeMap<_, _> =
             statistics.receipt_blocks.iter().map(|(&height, block)| ((height, block.hash), Vec::new())).collect();
         for (node_index, arrivals) in responses {
@@ -115,6 +122,7 @@ impl HostSamples {
                 .into_iter()
                 .map(|((height, hash), arrivals)| BlockSample { height, hash, arrivals })
                 .collect(),
+            saving_series,
             usage,
             failure,
         }
@@ -129,4 +137,31 @@ impl HostSamples {
         std::fs::write(path, serde_json::to_vec(self)?)
             .with_context(|| format!("cannot write samples file {}", path.display()))
     }
+}
+
+/// Fetches the traces of this host's operators.
+async fn collect_saving_series(run: &Run) -> Vec<SavingSeries> {
+    let operators = || run.cluster.nodes.iter().filter_map(|node| Some((node.operator_id?, node)));
+    let node_indices = BTreeMap::from_iter(operators().map(|(operator_id, node)| (operator_id, node.index)));
+    let responses = join_all(operators().filter(|(_, node)| node.process.is_local()).map(async |(_, node)| {
+        let events = get_json::<Vec<SavingEvent>>(&run.http, format!("{}/v1/saving-events", node.process.url));
+        (node.index, events.await.unwrap_or_default())
+    }));
+    let mut series = BTreeMap::<_, Vec<_>>::new();
+    for (tracer_index, events) in responses.await {
+        for SavingEvent { time_ms, volume_id, sealer_id, step, chunk_count } in events {
+            if let Some((offset_ms, &sealer_index)) =
+                time_ms.checked_sub(run.start_timestamp_ms).zip(node_indices.get(&sealer_id))
+            {
+                series.entry((volume_id, step, sealer_index, tracer_index)).or_default().push((offset_ms, chunk_count));
+            }
+        }
+    }
+    Vec::from_iter(series.into_iter().map(|((volume_id, step, sealer_index, tracer_index), points)| SavingSeries {
+        volume_id,
+        step,
+        sealer_index,
+        tracer_index,
+        points,
+    }))
 }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use zinvault_client::StageDurations;
 use zinvault_client::receipt::Receipt;
 use zinvault_ledger::Hash;
-use zinvault_ledger::ids::{FileId, Height};
+use zinvault_ledger::ids::{FileId, Height, VolumeId};
 
 use super::samples::STAGE_COUNT;
 use super::upload::UploadClass;
@@ -66,6 +66,9 @@ pub struct SavedFile {
     pub stage_durations: Option<StageDurations>,
     /// The height of the receipt's block less that of the deal's block.
     pub seal_distance: u64,
+    pub volume_id: VolumeId,
+    /// The position in the volume at which the file ends.
+    pub end_chunk: u64,
 }
 
 impl SavedFile {

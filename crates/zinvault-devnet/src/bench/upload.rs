@@ -72,6 +72,8 @@ async fn upload_and_verify(run: &Arc<Run>, upload: PlannedUpload, class: UploadC
         receipt_offset,
         stage_durations,
         seal_distance: receipt.saved().seal_height().saturating_sub(receipt.entry().height),
+        volume_id: receipt.saved().volume_id,
+        end_chunk: receipt.entry().end_chunk(),
     };
     let mut statistics = run.statistics.lock();
     statistics.record_saved_file(file, class);

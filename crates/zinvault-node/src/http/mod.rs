@@ -72,6 +72,7 @@ pub(crate) fn build_router(context: &Arc<NodeContext>) -> Router {
         .fallback(reject_unknown_route)
         .with_state(context.clone())
         .merge(arrivals::start_recording(context))
+        .merge(crate::saving_trace::build_router(context))
 }
 
 async fn submit_record(context: Arc<NodeContext>, request: SubmitRequest) -> Result<(), WireError> {

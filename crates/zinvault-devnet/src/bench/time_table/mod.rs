@@ -12,6 +12,7 @@ use super::host_usage::{CPU_STATES, ProcessUsage, ThreadLoad};
 use super::migration::MigrationReport;
 use super::node_report::round_figure;
 use super::samples::{HostSamples, UploadSample};
+use super::saving_path::SavingReport;
 use super::stages::list_stage_names;
 use super::statistics::Violations;
 
@@ -42,6 +43,7 @@ pub struct TimeTable {
     slowest_mean_size: f64,
     #[serde(skip_serializing_if = "Option::is_none")]
     migration: Option<MigrationReport>,
+    saving: Option<SavingReport>,
     blocks: Option<BlockSpread>,
     /// The shares of the CPU time of the hosts that run nodes.
     cpu_shares: Vec<(&'static str, f64)>,
@@ -114,17 +116,17 @@ impl Series {
     }
 }
 
-fn compute_mean(values: impl Iterator<Item = f64>) -> f64 {
+pub fn compute_mean(values: impl Iterator<Item = f64>) -> f64 {
     let (count, sum) = values.fold((0, 0.0), |(count, sum), value| (count + 1, sum + value));
     round_figure(sum / f64::from(count.max(1)))
 }
 
 /// Returns the last hundredth of `items`, rounded up.
-fn get_last_percent<T>(items: &[T]) -> &[T] {
+pub fn get_last_percent<T>(items: &[T]) -> &[T] {
     &items[items.len() - items.len().div_ceil(100)..]
 }
 
-fn to_seconds(milliseconds: u64) -> f64 {
+pub fn to_seconds(milliseconds: u64) -> f64 {
     milliseconds as f64 / 1e3
 }
 
@@ -198,6 +200,7 @@ impl TimeTable {
             migration: MigrationReport::new(hosts, period_ms),
             mean_size: compute_mean_size(&uploads),
             slowest_mean_size: compute_mean_size(get_last_percent(&uploads)),
+            saving: SavingReport::new(hosts, &uploads),
             blocks: BlockSpread::new(hosts, period_ms, &mut violations),
             cpu_shares: (0..CPU_STATES.len()).map(compute_share).collect(),
             max_host_busy_share: Series::from_iter(usages().map(|usage| usage.get_busy_share())).get_quantile(1.0),
@@ -308,6 +311,7 @@ mod tests {
                     client_index: 0,
                     size: wait_ms as usize,
                     stage_ms: Some(stage_ms),
+                    ..UploadSample::default()
                 }
             });
             HostSamples { uploads: uploads.collect(), link_delay_ms: "200".parse().unwrap(), ..HostSamples::default() }

@@ -21,6 +21,7 @@ impl Display for TimeTable {
             self.saved_mb_s
         )?;
         write_stages(formatter, "stage", self.stages.iter().chain([&self.light_accounts]))?;
+        self.saving.iter().try_for_each(|saving| saving.fmt(formatter))?;
         self.migration.iter().try_for_each(|migration| write_migration(formatter, migration))?;
         self.blocks.iter().try_for_each(|blocks| write_blocks(formatter, blocks))?;
         let shares = self.cpu_shares.iter().map(|(state, share)| format!("{state} {:.0}%", share * 100.0));
