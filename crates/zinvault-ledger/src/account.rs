@@ -7,6 +7,7 @@ use crate::balance::BalanceTotals;
 use crate::catalog_log::CatalogLog;
 use crate::crypto::PublicKey;
 use crate::ids::{AccountId, Credits, FileId};
+use crate::renewal_quota::RenewalQuota;
 use crate::state::{State, TransferIndex};
 
 /// A client, or the owner of operators.
@@ -30,6 +31,9 @@ pub struct Account {
     pub catalog_log: CatalogLog,
     #[serde(skip)]
     pub balance_totals: BalanceTotals,
+    #[borsh(skip)]
+    #[serde(skip)]
+    pub renewal_quota: RenewalQuota,
 }
 
 impl Account {
@@ -46,6 +50,7 @@ impl Account {
             former_keys: Default::default(),
             catalog_log: CatalogLog::default(),
             balance_totals: BalanceTotals::default(),
+            renewal_quota: RenewalQuota::default(),
         }
     }
 

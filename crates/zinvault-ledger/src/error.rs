@@ -87,6 +87,11 @@ pub enum DealError {
     CatalogLogFull { account_id: AccountId },
     #[error(transparent)]
     ArchiveFull(#[from] crate::state::ArchiveFull),
+    #[error(
+        "the archive is full, and takes from an account only twice what it stored before: the deal counts as \
+         {byte_count} bytes, and {remaining_bytes} remain"
+    )]
+    RenewalQuotaExceeded { byte_count: u64, remaining_bytes: u64 },
 }
 
 /// Whether a batch that does not apply to one state may apply to another.
@@ -238,6 +243,7 @@ impl DealError {
             Self::ExpiryTooFar { .. }
             | Self::CatalogLogFull { .. }
             | Self::ArchiveFull(_)
+            | Self::RenewalQuotaExceeded { .. }
             | Self::UnknownAccount { .. }
             | Self::WrongKey { .. }
             | Self::InsufficientBalance { .. } => false,

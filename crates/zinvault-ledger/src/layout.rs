@@ -166,6 +166,7 @@ define_layouts! {
         }
         lacks {
             max_archive_bytes: None,
+            rate_drills: Default::default(),
             deferred_work: Default::default(),
             withholdings: Default::default(),
             queue_cursors: Default::default(),
@@ -178,7 +179,7 @@ define_layouts! {
         }
         version4 adds { expiry_lag_ms }
         version5 adds {
-            max_archive_bytes,
+            max_archive_bytes, rate_drills,
             deferred_work,
             moves,
             queue_growth,
@@ -200,7 +201,9 @@ define_layouts! {
         lacks {
             balance_totals: Default::default(),
             catalog_log: Default::default(),
+            renewal_quota: Default::default(),
         }
+        version5 adds { renewal_quota }
     }
 
     Operator {
@@ -399,6 +402,8 @@ define_unchanged! {
     crate::state::Clock,
     crate::file_keys::KeyDigest,
     crate::transition::RateTest,
+    crate::transition::RateDrills,
+    crate::renewal_quota::RenewalQuota,
     crate::state::DeferredWork,
     crate::pace::LinkDelays,
     crate::upload_order::QueueGrowth,

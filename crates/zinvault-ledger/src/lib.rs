@@ -35,6 +35,7 @@ pub mod preseal;
 pub mod proposal;
 mod random;
 pub mod records;
+pub mod renewal_quota;
 mod replica;
 pub mod rules;
 pub mod salvage;

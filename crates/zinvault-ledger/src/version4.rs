@@ -14,6 +14,7 @@ impl State {
         state.globals.parameters = Arc::new(self.parameters().to_version(5));
         state.globals.deferred_work.unresponsive_ids = Arc::new(self.list_unresponsive_holder_ids().collect());
         state.migrate_upload_ticket_limit();
+        state.initialize_renewal_quotas();
         state.rebuild_derived_data();
         state.update_archive_limit();
         state

@@ -125,7 +125,7 @@ pub(super) fn convert_deal_error(error: DealError) -> WireError {
         DealError::Expired { .. } | DealError::ExpiryTooFar { .. } => ErrorCode::BadExpiry,
         DealError::InvalidCatalogEntry => ErrorCode::BadRequest,
         DealError::CatalogLogFull { .. } => return build_refusal(RetryScope::Deal, error),
-        DealError::ArchiveFull(_) => ErrorCode::ArchiveFull,
+        DealError::ArchiveFull(_) | DealError::RenewalQuotaExceeded { .. } => ErrorCode::ArchiveFull,
         DealError::Replay => ErrorCode::AlreadyRecorded,
         DealError::UnknownAccount { .. } | DealError::InsufficientBalance { .. } => ErrorCode::InsufficientBalance,
         DealError::WrongKey { .. } => ErrorCode::BadSignature,

@@ -20,6 +20,7 @@ impl Constants {
             treasury: genesis.treasury.clone(),
             founding_deals: genesis.list_founding_deals().swap_remove(0),
             founding_content: genesis.founding_file.content.clone(),
+            has_complete_balance_totals: genesis.parameters.has_balance_totals(),
         })
     }
 }

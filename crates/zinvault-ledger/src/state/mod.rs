@@ -72,6 +72,8 @@ pub(crate) struct Constants {
     /// The deal of volume 0.
     pub(crate) founding_deals: AppendedDeals,
     pub(crate) founding_content: String,
+    /// See [`Parameters::has_balance_totals`].
+    pub(crate) has_complete_balance_totals: bool,
 }
 
 /// The part of the state that belongs to no account, operator or volume.
@@ -116,6 +118,8 @@ pub(crate) struct Globals {
     /// [`RepairCapacity::max_stored_bytes`] as of the tick's first block, if the rules enforce it.
     #[borsh(skip)]
     pub(crate) max_archive_bytes: Option<u64>,
+    #[borsh(skip)]
+    pub(crate) rate_drills: crate::transition::RateDrills,
     /// See [`State::get_expiry_time_ms`].
     #[borsh(skip)]
     pub(crate) expiry_lag_ms: u64,
@@ -384,8 +388,8 @@ impl State {
         ensure!(expiry_tick <= max_expiry_tick, DealError::ExpiryTooFar { expiry_tick, max_expiry_tick });
         let account = self.get_account(&account_id).ok_or(DealError::UnknownAccount { account_id })?;
         account.catalog_log.check_deal(deal, self.parameters())?;
-        self.check_archive_limit(deal)?;
         let (balance, price) = (account.balance, self.parameters().compute_deal_price(deal));
+        self.check_archive_limit(deal, account, price)?;
         ensure!(price <= balance, DealError::InsufficientBalance { balance, price });
         Ok((price, account))
     }

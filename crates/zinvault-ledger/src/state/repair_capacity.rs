@@ -5,9 +5,10 @@
 use serde::{Deserialize, Serialize};
 
 use super::State;
+use crate::account::Account;
 use crate::deal::Deal;
-use crate::error::ensure;
-use crate::ids::REPLICA_COUNT;
+use crate::error::{DealError, ensure};
+use crate::ids::{Credits, REPLICA_COUNT};
 use crate::operator::{Membership, Operator};
 use crate::transition::find_weighted_median;
 
@@ -50,7 +51,7 @@ pub struct RepairCapacity {
     pub repair_seconds: u64,
     /// The recorded bytes of clients, counted once.
     pub stored_bytes: u64,
-    /// The most `stored_bytes` for which `repair_seconds` is within [`REPAIR_TARGET_SECONDS`].
+    /// The most `stored_bytes` for which `repair_seconds` is within [`REPAIR_TARGET_SECONDS`], apart from some full disks.
     pub max_stored_bytes: u64,
     /// Whether new files beyond `max_stored_bytes` are refused.
     #[serde(default)]
@@ -73,12 +74,17 @@ impl RepairCapacity {
         if self.is_enforced && self.get_room_bytes() <= self.max_stored_bytes / FULL_ROOM_DIVISOR {
             return Some(
                 "the archive is full, and refuses new files that its operators could not repair in 15 minutes; add \
-                 operators or sealing rate",
+                 operators or sealing rate, or space on full disks",
             );
         }
         if self.stored_bytes > self.max_stored_bytes {
             return Some(
                 "the archive is larger than its operators can repair in 15 minutes; add operators or sealing rate",
+            );
+        }
+        if self.repair_seconds > REPAIR_TARGET_SECONDS {
+            return Some(
+                "so many disks are full that a repair would take over 15 minutes; add operators or disk space",
             );
         }
         (100 * u128::from(self.stored_bytes) >= WARNING_PERCENT * u128::from(self.max_stored_bytes)).then_some(
@@ -98,17 +104,42 @@ impl State {
         Some(self.globals.max_archive_bytes?.saturating_sub(self.index.client_bytes))
     }
 
-    /// Only an account's first deal for a file is a new file. Renewals and catalog writes have a higher `sequence`.
-    pub(super) fn check_archive_limit(&self, deal: &Deal) -> Result<(), ArchiveFull> {
-        let limit = self.globals.max_archive_bytes.filter(|_| deal.sequence == 0);
+    /// Returns the recorded bytes of clients, counted once.
+    pub(crate) fn get_client_bytes(&self) -> u64 {
+        self.index.client_bytes
+    }
+
+    /// Checks that the file of `deal` stays within the limit.
+    pub(crate) fn check_room(&self, deal: &Deal) -> Result<(), ArchiveFull> {
+        let limit = self.globals.max_archive_bytes;
         limit.map_or(Ok(()), |max_stored_bytes| check_room(deal.size, self.index.client_bytes, max_stored_bytes))
+    }
+
+    /// Only an account's first deal for a file is a new file. Renewals and catalog writes have a higher `sequence`, and
+    /// pass the limit within the account's quota.
+    pub(super) fn check_archive_limit(&self, deal: &Deal, account: &Account, price: Credits) -> Result<(), DealError> {
+        match self.check_room(deal) {
+            Err(_) if deal.sequence > 0 => account.renewal_quota.check_excess_deal(price, self),
+            result => Ok(result?),
+        }
+    }
+
+    /// Returns whether `operator_count` equal operators that seal at `min_sealing_rate` could not repair the archive in
+    /// time. Until then, no declared rate matters.
+    pub(crate) fn exceeds_min_rate_limit(&self, operator_count: u64) -> bool {
+        let survivors_rate = u128::from(self.parameters().min_sealing_rate) * u128::from(operator_count) * 9 / 10;
+        let lost_bytes = u128::from(self.index.client_bytes) * REPLICA_COUNT as u128 / 10;
+        lost_bytes > survivors_rate * u128::from(REPAIR_TARGET_SECONDS - FIXED_REPAIR_SECONDS)
     }
 
     /// Returns `None` if most of the capacity is that of up to three operators, who could not replace one of themselves.
     ///
     /// The loss is a tenth of the capacity, or the median operator's if that is more. All capacity counts with the median
     /// sealing rate for each byte. So under half of the capacity cannot move the result beyond the others' values, by its
-    /// declarations, its tests or its number of operators. A full disk changes nothing, since it only delays uploads.
+    /// declarations, its tests or its number of operators.
+    ///
+    /// A full disk takes no repair, and lengthens `repair_seconds`. Anybody can report one, so only the full capacity
+    /// beyond a third of all lowers `max_stored_bytes`.
     pub fn estimate_repair_capacity(&self) -> Option<RepairCapacity> {
         let saturate = |value: u128| u64::try_from(value).unwrap_or(u64::MAX);
         let is_counted =
@@ -129,15 +160,21 @@ impl State {
         // The survivors seal the lost operators' part of all three copies.
         let stored_bytes_per_second =
             (survivors_rate.saturating_mul(capacity_bytes) / (REPLICA_COUNT as u128 * lost_bytes)).max(1);
+        let full_operators = self.list_operators().filter(is_counted).filter(|operator| operator.is_disk_full);
+        let full_bytes: u128 = full_operators.map(|operator| u128::from(operator.active_capacity_bytes)).sum();
+        let compute_rate = |excluded_bytes: u128| {
+            (stored_bytes_per_second.saturating_mul(capacity_bytes - excluded_bytes) / capacity_bytes).max(1)
+        };
         let stored_bytes = self.index.client_bytes;
         Some(RepairCapacity {
             repair_seconds: saturate(
-                u128::from(FIXED_REPAIR_SECONDS) + u128::from(stored_bytes).div_ceil(stored_bytes_per_second),
+                u128::from(FIXED_REPAIR_SECONDS) + u128::from(stored_bytes).div_ceil(compute_rate(full_bytes)),
             ),
             stored_bytes,
             is_enforced: self.rules().limits_archive_size,
             max_stored_bytes: saturate(
-                stored_bytes_per_second * u128::from(REPAIR_TARGET_SECONDS - FIXED_REPAIR_SECONDS),
+                compute_rate(full_bytes.saturating_sub(capacity_bytes / 3))
+                    * u128::from(REPAIR_TARGET_SECONDS - FIXED_REPAIR_SECONDS),
             ),
         })
     }
@@ -194,13 +231,33 @@ mod tests {
     }
 
     #[test]
-    fn tiny_operators_and_full_disks_do_not_move_the_limit() {
+    fn tiny_operators_do_not_move_the_limit() {
         let expected_gib = compute_limit_gib(&[1_024; 11], 0);
         for tiny_count in [1, 9, 40] {
             let limit_gib = compute_limit_gib(&[vec![1_024; 11], vec![4; tiny_count]].concat(), 0);
             assert!(limit_gib.abs_diff(expected_gib) < expected_gib / 50, "{limit_gib} and {expected_gib} GiB");
         }
-        assert_eq!([5, 6, 11].map(|full_count| compute_limit_gib(&[1_024; 11], full_count)), [expected_gib; 3]);
+    }
+
+    #[test]
+    fn full_disks_lower_the_limit_only_beyond_a_third_of_the_capacity() {
+        let limits_gib = [0, 4, 6, 12].map(|full_count| compute_limit_gib(&[1_024; 12], full_count));
+        assert_eq!(limits_gib.map(|gib| (12 * gib + limits_gib[0] / 2) / limits_gib[0]), [12, 12, 10, 4]);
+    }
+
+    #[test]
+    fn every_full_disk_lengthens_the_estimate_and_can_cause_a_warning() {
+        let mut genesis = build_genesis(Parameters::production(), 20, 1);
+        genesis.founders.iter_mut().for_each(|founder| founder.profile.sealing_rate = 26 << 20);
+        let mut state = build_aged_state(&genesis, 1_000);
+        let before = state.estimate_repair_capacity().unwrap();
+        for founder in &genesis.founders[..6] {
+            state.operators.get_mut(founder.compute_id()).unwrap().is_disk_full = true;
+        }
+        let after = state.estimate_repair_capacity().unwrap();
+        assert_eq!((before.repair_seconds, after.repair_seconds), (727, 1_008));
+        assert_eq!(after.max_stored_bytes, before.max_stored_bytes);
+        assert!(after.find_warning().unwrap().contains("disks are full"));
     }
 
     #[test]

@@ -122,7 +122,7 @@ impl Transition<'_> {
         candidates
     }
 
-    fn build_candidate(&self, operator: &Operator) -> Candidate {
+    pub(super) fn build_candidate(&self, operator: &Operator) -> Candidate {
         let capacity_bytes = operator.active_capacity_bytes;
         let lead_bytes = self.parameters.assignment_band_volumes * self.parameters.volume_bytes;
         Candidate {

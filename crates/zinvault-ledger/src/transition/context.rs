@@ -119,6 +119,7 @@ impl<'a> Transition<'a> {
         batches: &[VerifiedBatch],
     ) -> (Header, AppliedBlock) {
         self.advance_moves();
+        self.advance_rate_drills();
         self.update_volume_queue();
         let short_volume_ids = self.reconcile_volumes();
         self.assign_copies(short_volume_ids);

@@ -4,7 +4,7 @@ use super::Transition;
 use crate::balance::BalanceCause;
 use crate::deal::{Deal, DealEntry};
 use crate::error::{BatchError, DealError, ensure};
-use crate::ids::Tick;
+use crate::ids::{Credits, Tick};
 use crate::outcome::AppendedDeals;
 use crate::records::{DealBatch, KeyedDeal};
 use crate::volume::Volume;
@@ -61,6 +61,13 @@ impl Transition<'_> {
         self.state.tick() + REPLAY_WINDOW_LIFETIMES * self.parameters.compute_deal_lifetime(size)
     }
 
+    fn count_renewal_quota(&mut self, deal: &Deal, price: Credits) {
+        let (parameters, now_ms, is_excess) = (self.parameters, self.now_ms(), self.state.check_room(deal).is_err());
+        if parameters.rules().limits_archive_size {
+            self.get_account_mut(&deal.account_id).renewal_quota.add_deal(price, is_excess, now_ms, parameters);
+        }
+    }
+
     /// Returns the leaves of the file and of its catalog entry.
     fn charge_deal(
         &mut self,
@@ -77,6 +84,7 @@ impl Transition<'_> {
         self.state.check_capacity(volume, first_chunk, &keyed.deal)?;
 
         self.debit_account(&account_id, price, BalanceCause::Storage).expect("the balance was checked");
+        self.count_renewal_quota(&keyed.deal, price);
         self.new_ids.deals.insert(deal_id, self.compute_last_replay_tick(size));
         let timestamp_ms = self.state.timestamp_ms();
         let recorded_at_ms = self.compute_recorded_ms(&deal_id);

@@ -84,6 +84,8 @@ impl Transition<'_> {
     pub(crate) fn refund_charges(&mut self, append: &Append) {
         for (account_id, amount) in &append.charges {
             self.credit_account(account_id, *amount, BalanceCause::Storage);
+            let parameters = self.parameters;
+            self.get_account_mut(account_id).renewal_quota.subtract_refund(*amount, parameters);
         }
     }
 

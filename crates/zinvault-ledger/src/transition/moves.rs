@@ -48,14 +48,18 @@ impl Transition<'_> {
         self.state.globals.moves.running.get(&volume_id).is_some_and(|it| it.holder_id == holder_id)
     }
 
+    /// Returns whether a failed holder waits for a replacement.
+    pub(super) fn has_waiting_repair(&self) -> bool {
+        self.state.list_repair_requests(Unbounded).next().is_some_and(|it| it.need < RepairNeed::RepeatedStall)
+    }
+
     /// Runs before the volumes are reconciled, which brings the holders' statuses in line with the running moves.
     pub(crate) fn advance_moves(&mut self) {
         let has_work = self.is_tick_start() || !self.state.globals.moves.running.is_empty();
         if !self.state.rules().spreads_copies || !has_work {
             return;
         }
-        let first_request = self.state.list_repair_requests(Unbounded).next();
-        let has_waiting_repair = first_request.is_some_and(|request| request.need < RepairNeed::RepeatedStall);
+        let has_waiting_repair = self.has_waiting_repair();
         for (&volume_id, &running) in &*self.state.globals.moves.running.clone() {
             let volume = self.state.get_volume(volume_id);
             let is_finished = volume.is_some_and(|volume| volume.find_replica(&running.holder_id).is_none());
@@ -170,7 +174,7 @@ impl Transition<'_> {
 }
 
 /// Every node has the founding file, so its volumes stay where they are.
-fn is_movable(volume: &Volume) -> bool {
+pub(super) fn is_movable(volume: &Volume) -> bool {
     let is_settled = !volume.is_open() && !volume.has_waiting_receipts() && volume.repairers().is_empty();
     let is_healthy = volume.count_outgoing_holders() == 0 && volume.count_good_copies() == REPLICA_COUNT;
     is_settled && is_healthy && volume.saved_prefix.deal_count > 0 && !volume.is_founding()

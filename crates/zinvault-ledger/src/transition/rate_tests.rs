@@ -1,5 +1,5 @@
 //! Tests an operator's declared sealing rate with the repairs that the ledger assigns after another operator's failure or
-//! exit. Nobody chooses those volumes or their sources. See `journal/repair-capacity.md`.
+//! exit, or as a drill. Nobody chooses those volumes or their sources. See `journal/repair-capacity.md`.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -10,7 +10,7 @@ use crate::parameters::multiply_divide;
 use crate::volume::{Replica, ReplicaStatus, Volume};
 
 /// A result needs this many finished or missed repairs of at least half a volume, so one slow source cannot decide it.
-const MIN_REPAIR_COUNT: u32 = MAX_CONCURRENT_REPAIRS as u32;
+pub(super) const MIN_REPAIR_COUNT: u32 = MAX_CONCURRENT_REPAIRS as u32;
 /// A shorter test mostly measures round trips, and cannot lower a rate.
 const MIN_FAILING_DURATION_MS: u64 = 10_000;
 /// The part of a test that goes to the first request and the last record.
@@ -58,10 +58,16 @@ impl Transition<'_> {
         let is_fair = volume.holders().iter().any(has_lost_operator)
             && volume.repairers().len() < volume.count_outgoing_holders()
             && volume.has_live_source();
-        let is_idle = self.state.get_repair_bytes(operator_id) == 0;
-        let new_test = RateTest { start_ms: self.now_ms(), ..RateTest::default() };
-        let test = &mut self.get_operator_mut(operator_id).rate_test;
-        *test = if is_idle { Some(new_test) } else { *test }.filter(|_| is_fair);
+        if !is_fair {
+            self.get_operator_mut(operator_id).rate_test = None;
+        } else if self.state.get_repair_bytes(operator_id) == 0 {
+            self.start_rate_test(operator_id);
+        }
+    }
+
+    pub(super) fn start_rate_test(&mut self, operator_id: &OperatorId) {
+        self.get_operator_mut(operator_id).rate_test =
+            Some(RateTest { start_ms: self.now_ms(), ..RateTest::default() });
     }
 
     /// Counts a repair whose copy has been checked, or that has missed its deadline.

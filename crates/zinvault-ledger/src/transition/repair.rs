@@ -95,6 +95,7 @@ impl Transition<'_> {
             indices.min_by_key(get_length).filter(|_| has_surplus)
         } else if volume.count_finished_repairers() >= outgoing_count {
             let is_ready = |index: &usize| volume.is_repair_finished(&volume.replicas[*index]) && !is_stalled(index);
+            let indices = indices.filter(|&index| !self.is_drill_copy(volume, &volume.replicas[index]));
             indices.rev().min_by_key(is_ready).filter(|_| has_surplus)
         } else {
             let stalled =
