@@ -59,7 +59,9 @@ fn a_copy_with_an_overdue_audit_gets_no_more_and_its_holder_evades_no_penalty() 
         let (volume_id, [holder_id, checker_id, _]) = save_file(&mut network, GIB);
         network.stop_operators(&[holder_id]);
         network.run_for(4 * HOUR_MS);
-        let obligation_count = network.state().list_obligations(&holder_id).filter(|(id, _)| *id == volume_id).count();
+        // An audit whose run wraps around has two obligations in one volume, with one deadline.
+        let obligations = network.state().list_obligations(&holder_id).filter(|(id, _)| *id == volume_id);
+        let audit_count = std::collections::BTreeSet::from_iter(obligations.map(|(_, it)| it.deadline_ms)).len();
         let stored_ppm = get_operator(&network, holder_id).storage_estimate.stored_ppm;
         let demand = OperatorAction::DemandAudit(AuditDemand { volume_id, holder_id, positions: Vec::new() });
         let demand_result = network.state().check_batch(&network.chain.sign_operator_action(checker_id, demand));
@@ -67,9 +69,9 @@ fn a_copy_with_an_overdue_audit_gets_no_more_and_its_holder_evades_no_penalty() 
         network.chain.offline_ids.clear();
         network.run_for(MINUTE_MS);
         assert_eq!(network.count_degraded_volumes(), 0);
-        (obligation_count, stored_ppm, demand_result)
+        (audit_count, stored_ppm, demand_result)
     });
-    assert!(old_count >= 23 && new_count == 1, "{old_count} and {new_count} obligations are open");
+    assert!(old_count >= 23 && new_count == 1, "{old_count} and {new_count} audits are open");
     assert!(new_ppm <= old_ppm, "stored_ppm is {new_ppm}, expected at most {old_ppm}");
     assert_eq!(demand_result, Err(BatchError::Stale));
 }
