@@ -28,11 +28,18 @@ pub struct FileDeal {
     pub entry: DealEntry,
     /// Absent while the file is pending.
     pub receipt: Option<Receipt>,
+    /// Set unless a complete search has found no deal with a later expiry.
+    pub may_be_renewed: bool,
 }
 
 impl From<Receipt> for FileDeal {
     fn from(receipt: Receipt) -> Self {
-        Self { volume_id: receipt.saved().volume_id, entry: *receipt.entry(), receipt: Some(receipt) }
+        Self {
+            volume_id: receipt.saved().volume_id,
+            entry: *receipt.entry(),
+            receipt: Some(receipt),
+            may_be_renewed: true,
+        }
     }
 }
 
@@ -108,6 +115,9 @@ pub struct FileStatus {
     /// The end of the paid term, in RFC 3339 form. Absent while the file is pending.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub expires_at: Option<String>,
+    /// Set if the search for a renewal has failed, so that the term may end later than `expires_at`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub may_be_renewed: bool,
     /// Known only to the process that is uploading the file.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub progress: Option<Progress>,
@@ -126,6 +136,7 @@ impl FileStatus {
             volume_id: None,
             availability: None,
             expires_at: None,
+            may_be_renewed: false,
             progress: None,
         }
     }
@@ -140,12 +151,15 @@ impl Client {
             let best_deal = current.deals.into_iter().max_by_key(FoundDeal::get_rank);
             let FoundDeal { volume_id, entry, state } = best_deal.ok_or(ClientError::NotFound { file_id })?;
             let DealState::Saved(receipt) = state else {
-                return current.error.map_or(Ok(FileDeal { volume_id, entry, receipt: None }), Err);
+                return current
+                    .error
+                    .map_or(Ok(FileDeal { volume_id, entry, receipt: None, may_be_renewed: false }), Err);
             };
+            let may_be_renewed = current.error.is_some();
             attempt_count += 1;
             match receipt.verify(&self.proofs).await {
                 Err(_) if attempt_count < RECEIPT_ATTEMPT_COUNT => {}
-                result => return result.map(FileDeal::from),
+                result => return Ok(FileDeal { may_be_renewed, ..result?.into() }),
             }
         }
     }
@@ -245,6 +259,7 @@ impl Client {
             protection,
             availability,
             expires_at: availability.map(|_| format_timestamp(deal.entry.expires_at_ms)),
+            may_be_renewed: deal.may_be_renewed,
             state: if deal.receipt.is_some() { FileState::Saved } else { FileState::Pending },
             replicas: copy_ids.filter_map(describe_copy).collect(),
             volume_id: Some(deal.volume_id),

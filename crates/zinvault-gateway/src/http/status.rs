@@ -30,6 +30,7 @@ pub(super) async fn get_file_status(
                 Ok(Ok(deal)) if deal.receipt.is_some() && deal.entry.expires_at_ms > receipt.entry().expires_at_ms => {
                     Ok(deal)
                 }
+                Ok(Ok(FileDeal { may_be_renewed, .. })) => Ok(FileDeal { may_be_renewed, ..receipt.into() }),
                 _ => Ok(FileDeal::from(receipt)),
             }
         }

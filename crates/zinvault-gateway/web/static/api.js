@@ -8,7 +8,8 @@
  * @typedef {{name?: string | null, site?: string | null, region?: string | null}} Declaration
  * @typedef {{operator_id: string, owner_id?: string} & Declaration} Replica
  * @typedef {{file_id: string, size: number, state: "pending" | "saved", replicas: Replica[], expires_at?: string,
- *   standbys?: Replica[], availability?: "available" | "unreachable" | "expired" | "withheld"}} FileStatus
+ *   standbys?: Replica[], availability?: "available" | "unreachable" | "expired" | "withheld",
+ *   may_be_renewed?: true}} FileStatus
  * @typedef {{height: number, timestamp_ms: number, deal_count: number, repair_backlog: number}} BlockActivity
  * @typedef {{file_id: string, size: number, sha256: string, account_id: string, price: number, recorded_at: string,
  *   expires_at: string, block_height: number, confirmation_depth: number, replicas: Replica[]}} Receipt

@@ -105,7 +105,7 @@ async function describeFile(fileId, signal) {
   const fields = createFieldList({
     Name: paths.map((path) => createElement("div", {}, path)),
     Size: formatSize(status.size),
-    "Paid until": status.expires_at && formatDate(status.expires_at),
+    [status.may_be_renewed ? "Paid at least until" : "Paid until"]: status.expires_at && formatDate(status.expires_at),
     Copies: describeCopies(status, readError),
     "Operators on record": status.replicas.map(describeOperator),
     "Further copies": status.standbys?.map(describeOperator),

@@ -193,6 +193,31 @@ fn uploading_gateway_reports_the_term_of_a_renewal() {
     });
 }
 
+#[test]
+fn status_says_that_an_unreachable_renewal_may_be_missing() {
+    let devnet =
+        Devnet::start("--operators 10 --set volume_bytes=20000 --set parity_group_size=0 --set standby_count=0");
+    let content = crate::harness::generate_content(1, 30_000);
+    let (file_id, first_holders) = (compute_file_id(&content), devnet.list_holders(&devnet.save_file(&content)));
+    let (renewal, holders) = loop {
+        let renewal = run_as_first_client(&devnet, &format!("renew {file_id}")).remove(0);
+        wait_until("the status has the renewal, and no doubt", devnet.get_intervals(30), || {
+            let status = devnet.get_file_status(&file_id);
+            status["expires_at"] == renewal["expires_at"] && status["may_be_renewed"].is_null()
+        });
+        let holders = devnet.get_holders(&file_id);
+        if first_holders.iter().any(|index| !holders.contains(index)) {
+            break (renewal, holders);
+        }
+    };
+    devnet.kill_nodes(&holders);
+    for status in
+        [devnet.get_file_status(&file_id), run_as_first_client(&devnet, &format!("status {file_id}")).remove(0)]
+    {
+        assert!(status["expires_at"] == renewal["expires_at"] || status["may_be_renewed"] == true, "{status}");
+    }
+}
+
 /// Stores a file again after the network has dropped it, and returns `is_complete` of its history for `client_index`.
 fn is_history_complete_after_lapse(client_index: usize) -> bool {
     let devnet = &Devnet::start("--operators 4 --gateways 0 --set retention_ms=30000 --set volume_age_ms=5000");

@@ -60,7 +60,9 @@ fn format_file_status(status: &FileStatus) -> String {
     let owner_ids = Vec::from_iter(status.replicas.iter().map(|replica| replica.owner_id));
     let has_shared_owner = (1..owner_ids.len()).any(|index| owner_ids[..index].contains(&owner_ids[index]));
     let warning = has_shared_owner.then(|| "\n  warning: some of the holders have the same owner".to_owned());
-    std::iter::once(summary + protection).chain(holders).chain(standbys).chain(warning).collect()
+    let omission =
+        status.may_be_renewed.then(|| "\n  warning: a renewal may be missing, since the search failed".into());
+    std::iter::once(summary + protection).chain(holders).chain(standbys).chain(warning).chain(omission).collect()
 }
 
 fn format_copy(role: &str, copy: &ReplicaStatus) -> String {
