@@ -1,6 +1,6 @@
 //! Queries of a catalog's past: its deletions, and its paths at an earlier time.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::StreamExt;
@@ -8,7 +8,7 @@ use zinvault_client::ClientError;
 use zinvault_ledger::ids::FileId;
 
 use super::manifest_terms::MAX_CONCURRENT_LOOKUPS;
-use super::records::{DELETION_SECTION, NAME_SECTION, NONCE_LENGTH, decode_value};
+use super::records::{DELETION_SECTION, NAME_SECTION, NONCE_LENGTH, decode_labelled_value, decode_value};
 use super::snapshot::Snapshot;
 use super::tree::{Sources, Table, UNASSIGNED_TIME, split_time};
 use super::{Attributes, Catalog, Change, Entry, ListedFile, Origin, PathVersion, View, get_real_time, is_at_or_below};
@@ -73,22 +73,26 @@ impl View {
 
     /// Lists every deletion of a path, in the order of the paths and then of the times.
     pub async fn list_deletions(&self) -> Vec<PathVersion> {
-        let mut times = BTreeMap::<Vec<u8>, BTreeSet<u64>>::new();
+        let mut times = BTreeMap::<Vec<u8>, BTreeMap<u64, Option<String>>>::new();
         let mut cursor = self.sources.open_cursor(vec![DELETION_SECTION]);
         while let Some((key, value)) = cursor.read_record().await {
-            if let Some((path, (rank, ()))) = key.get(1 + NONCE_LENGTH..).zip(decode_value(&value)) {
-                times.entry(path.to_vec()).or_default().insert(rank.time_ms);
+            if let Some((path, (rank, (), token))) = key.get(1 + NONCE_LENGTH..).zip(decode_labelled_value(&value)) {
+                times.entry(path.to_vec()).or_default().insert(rank.time_ms, token);
             }
         }
         // Clients of protocol version 2 recorded a deletion only as a name without content.
         let mut cursor = self.sources.open_cursor(vec![NAME_SECTION]);
         while let Some((key, value)) = cursor.read_record().await {
             if let Some((rank, None::<()>)) = decode_value(&value) {
-                times.entry(key[1..].to_vec()).or_insert_with(|| [rank.time_ms].into());
+                times.entry(key[1..].to_vec()).or_insert_with(|| [(rank.time_ms, None)].into());
             }
         }
-        let list_versions = |(path, times): (Vec<u8>, BTreeSet<u64>)| {
-            times.into_iter().map(move |modified_at_ms| PathVersion { path: path.clone(), modified_at_ms })
+        let list_versions = |(path, times): (Vec<u8>, BTreeMap<_, _>)| {
+            times.into_iter().map(move |(modified_at_ms, token)| PathVersion {
+                path: path.clone(),
+                modified_at_ms,
+                token,
+            })
         };
         times.into_iter().flat_map(list_versions).collect()
     }
@@ -99,7 +103,7 @@ impl View {
     /// expired run may have replaced it by then.
     pub async fn rewind_tree(&self, catalog: &Catalog, tree_path: &[u8], time_ms: u64) -> Result<View, ClientError> {
         let (mut last_changes, mut version2_times) = (BTreeMap::<_, PathChange>::new(), BTreeMap::<_, u64>::new());
-        let mut add_change = |PathVersion { path, modified_at_ms }, file_id| {
+        let mut add_change = |PathVersion { path, modified_at_ms, .. }, file_id| {
             if modified_at_ms <= time_ms && is_at_or_below(&path, tree_path) {
                 let last_change = last_changes.entry(path).or_insert((modified_at_ms, file_id));
                 *last_change = (modified_at_ms, file_id).max(*last_change);

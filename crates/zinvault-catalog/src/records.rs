@@ -4,11 +4,11 @@
 //! | --- | --- |
 //! | `B` name | whether the bucket exists |
 //! | `C` time, previous head | the price of one commit |
-//! | `D` nonce, path | nothing; the path was deleted |
+//! | `D` nonce, path | perhaps a token's name; the path was deleted |
 //! | `F` file id, 0, height | a [`ListedDeal`] |
 //! | `F` file id, 1, path | as with 3, in a catalog of protocol version 2 |
 //! | `F` file id, 2 | the proofs of the first receipt |
-//! | `F` file id, 3, nonce, path | the file's size; the path got this content |
+//! | `F` file id, 3, nonce, path | the file's size and perhaps a token's name; the path got this content |
 //! | `F` file id, 4, height | the proofs of the receipt of a renewal that was renewed again |
 //! | `F` file id, 5, nonce, path | as with 3, for a write that was rejected |
 //! | `L` id | a [`Revision`](crate::Revision) |
@@ -144,6 +144,12 @@ pub(crate) fn decode_value<T: BorshDeserialize>(value: &[u8]) -> Option<(Rank, T
     Some((Rank { time_ms: rank.time_ms & !UNASSIGNED_TIME, ..rank }, codec::decode(body, body.len()).ok()?))
 }
 
+/// Decodes the value of a version or a deletion, whose body may end with the name of a token.
+pub(crate) fn decode_labelled_value<T: BorshDeserialize>(value: &[u8]) -> Option<(Rank, T, Option<String>)> {
+    let decode_labelled = || decode_value(value).map(|(rank, (body, token))| (rank, body, Some(token)));
+    decode_value(value).map(|(rank, body)| (rank, body, None)).or_else(decode_labelled)
+}
+
 /// How a path got its content.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Origin {
@@ -168,6 +174,12 @@ pub struct Attributes {
 impl Attributes {
     /// The key in `headers` for the length of the path's prefix that `put --as` has chosen. It is no S3 header.
     pub const ROOT_LENGTH_KEY: &str = "x-zinvault-root-length";
+    /// The key in `headers` for the name of the gateway's token that has written the version. It is no S3 header.
+    pub const TOKEN_KEY: &str = "x-zinvault-token";
+
+    pub(crate) fn get_token(&self) -> Option<&str> {
+        self.headers.get(Self::TOKEN_KEY).map(String::as_str)
+    }
 }
 
 /// A path with its current content.
@@ -196,6 +208,8 @@ pub struct EntryDocument {
     content_type: String,
     modified_at: Option<String>,
     expires_at: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    token: Option<String>,
 }
 
 impl Entry {
@@ -238,6 +252,7 @@ impl Entry {
             content_type: self.get_content_type().into(),
             modified_at: super::get_real_time(self.modified_at_ms).map(format_timestamp),
             expires_at: self.expires_at_ms.map(format_timestamp),
+            token: self.attributes.get_token().map(str::to_owned),
         }
     }
 
@@ -276,6 +291,8 @@ pub struct PathVersion {
     pub path: Vec<u8>,
     /// See [`Entry::modified_at_ms`].
     pub modified_at_ms: u64,
+    /// See [`Attributes::TOKEN_KEY`].
+    pub token: Option<String>,
 }
 
 /// All that a catalog has about one content.
@@ -346,10 +363,10 @@ impl ListedFile {
             }
             (&tag @ (PATH_TAG | VERSION_TAG | REJECTED_VERSION_TAG), suffix) => {
                 let path = if tag == PATH_TAG { suffix } else { suffix.get(NONCE_LENGTH..)? };
-                let (rank, size) = decode_value(value)?;
+                let (rank, size, token) = decode_labelled_value(value)?;
                 let versions =
                     if tag == REJECTED_VERSION_TAG { &mut self.rejected_versions } else { &mut self.history };
-                versions.push(PathVersion { path: path.to_vec(), modified_at_ms: rank.time_ms });
+                versions.push(PathVersion { path: path.to_vec(), modified_at_ms: rank.time_ms, token });
                 self.version2_history.extend(self.history.last().filter(|_| tag == PATH_TAG).cloned());
                 self.size = size;
             }
@@ -368,6 +385,13 @@ pub struct Change(pub(crate) Vec<Record>);
 impl Change {
     pub(crate) fn add_record(&mut self, key: Vec<u8>, time_ms: u64, expiry_ms: u64, body: &impl BorshSerialize) {
         self.0.push(build_record(key, time_ms, expiry_ms, body));
+    }
+
+    fn add_labelled_record(&mut self, key: Vec<u8>, time_ms: u64, body: &impl BorshSerialize, token: Option<&str>) {
+        match token {
+            Some(token) => self.add_record(key, time_ms, 0, &(body, token)),
+            None => self.add_record(key, time_ms, 0, body),
+        }
     }
 
     /// Lists the keys that are subject to the condition, some of them repeatedly.
@@ -447,16 +471,17 @@ impl Change {
         let Entry { path, digest, modified_at_ms, expires_at_ms, attributes } = entry;
         let content = Some((digest, attributes));
         self.add_record(build_key(NAME_SECTION, path), *modified_at_ms, expires_at_ms.unwrap_or(0), &content);
-        self.add_version(digest.file_id, digest.size, path, *modified_at_ms);
+        self.add_version(entry, *modified_at_ms);
     }
 
-    pub(crate) fn add_version(&mut self, file_id: FileId, size: u64, path: &[u8], time_ms: u64) {
-        self.add_record(build_file_key(&file_id, VERSION_TAG, &add_nonce(path, time_ms)), time_ms, 0, &size);
+    pub(crate) fn add_version(&mut self, Entry { path, digest, attributes, .. }: &Entry, time_ms: u64) {
+        let key = build_file_key(&digest.file_id, VERSION_TAG, &add_nonce(path, time_ms));
+        self.add_labelled_record(key, time_ms, &digest.size, attributes.get_token());
     }
 
-    pub(crate) fn add_rejected_version(&mut self, Entry { path, digest, modified_at_ms, .. }: &Entry) {
+    pub(crate) fn add_rejected_version(&mut self, Entry { path, digest, modified_at_ms, attributes, .. }: &Entry) {
         let key = build_file_key(&digest.file_id, REJECTED_VERSION_TAG, &add_nonce(path, *modified_at_ms));
-        self.add_record(key, *modified_at_ms, 0, &digest.size);
+        self.add_labelled_record(key, *modified_at_ms, &digest.size, attributes.get_token());
     }
 
     pub(crate) fn add_success(&mut self, write_id: WriteId) {
@@ -465,12 +490,17 @@ impl Change {
 
     /// Deletes the name `path`. Its versions stay stored and listed.
     pub fn remove_entry(&mut self, path: &[u8]) {
-        self.add_deletion(path, UNASSIGNED_TIME);
+        self.remove_entry_as(path, None);
     }
 
-    pub(crate) fn add_deletion(&mut self, path: &[u8], time_ms: u64) {
+    /// Like [`Change::remove_entry`], and keeps the name of `token` with the deletion.
+    pub fn remove_entry_as(&mut self, path: &[u8], token: Option<&str>) {
+        self.add_deletion(path, UNASSIGNED_TIME, token);
+    }
+
+    pub(crate) fn add_deletion(&mut self, path: &[u8], time_ms: u64, token: Option<&str>) {
         self.add_record(build_key(NAME_SECTION, path), time_ms, 0, &None::<()>);
-        self.add_record(build_key(DELETION_SECTION, &add_nonce(path, time_ms)), time_ms, 0, &());
+        self.add_labelled_record(build_key(DELETION_SECTION, &add_nonce(path, time_ms)), time_ms, &(), token);
     }
 
     /// Creates or deletes a bucket, which is a first path component that exists without any path below it.

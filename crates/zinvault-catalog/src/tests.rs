@@ -116,7 +116,7 @@ async fn random_changes_match_a_map_and_each_commit_costs_its_quote() {
             let path = format!("{}/{}", random.random_range(0..10), random.random_range(0..100));
             number += 1;
             if random.random_ratio(1, 5) {
-                change.add_deletion(path.as_bytes(), number);
+                change.add_deletion(path.as_bytes(), number, None);
                 expected.remove(&path);
             } else {
                 change.add_deal(&make_deal(number));
@@ -363,7 +363,8 @@ fn newest_rule_decides_and_one_renewed_path_keeps_a_file() {
     let rules = rules.map(|((path, is_enabled), time_ms)| (path.into(), Setting { time_ms, is_enabled }));
     let rules = RenewalRules(rules.collect());
     for (paths, expected) in [("a", false), ("a/b/old", false), ("a/b/new/c", true), ("ab", true), ("a/c d", true)] {
-        let versions = paths.split(' ').map(|path| PathVersion { path: path.into(), modified_at_ms: 0 }).collect();
+        let versions =
+            paths.split(' ').map(|path| PathVersion { path: path.into(), modified_at_ms: 0, token: None }).collect();
         assert_eq!(rules.is_renewed(&ListedFile { versions, ..ListedFile::default() }), expected, "{paths}");
     }
 }

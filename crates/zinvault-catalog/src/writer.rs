@@ -106,6 +106,11 @@ impl PendingWrite {
         self.entry.naming.get_or_insert_default().attributes = attributes;
     }
 
+    /// Returns the attributes of the naming, which may change until the write is sent.
+    pub fn get_attributes_mut(&mut self) -> Option<&mut Attributes> {
+        self.entry.naming.as_mut().map(|naming| &mut naming.attributes)
+    }
+
     /// Replaces the naming by `change`, which must have the same path. Call it before the write is sent.
     pub fn replace_naming(&mut self, change: Change) {
         (self.entry.naming, self.entry.change) = (None, change);

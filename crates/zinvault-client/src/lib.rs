@@ -55,7 +55,7 @@ pub use upload::stages::{SERVER_TIMING_HEADER, Stage, StageDurations, StageTimer
 pub use upload::{
     Content, EarlyLookup, FileDigest, FileHasher, FileVersion, Progress, ProgressObserver, UploadRequest,
 };
-pub use withholding::OrderDocument;
+pub use withholding::{OrderDocument, OrderResult};
 pub use zinvault_config::{key_file, read_genesis, write_checkpoint};
 pub use zinvault_http::run_blocking;
 pub use zinvault_upload::{BACKGROUND_FLOW_ID, FlowId};

@@ -1,4 +1,4 @@
-//! The gateway's accounts, and the tokens that select them.
+//! The gateway's accounts.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -39,56 +39,32 @@ impl Account {
 }
 
 /// All accounts of the configuration.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Accounts {
-    /// The key is a hash, so that the time of a look-up reveals nothing about a token.
-    by_token_hash: HashMap<blake3::Hash, Arc<Account>>,
+    configured: Vec<Arc<Account>>,
     by_id: HashMap<AccountId, Arc<Account>>,
-    /// Each account with the token that is the secret of that S3 access key id.
-    by_access_key: HashMap<String, (Arc<Account>, String)>,
 }
 
 impl Accounts {
-    /// Reads every key file. Several tokens may select one account.
+    /// Reads every key file. Several entries may have one account.
     pub fn read_keys(configs: &[GatewayAccount]) -> Result<Self, GatewayError> {
         let mut accounts = Self::default();
-        for (index, config) in configs.iter().enumerate() {
+        for config in configs {
             let key = AccountKey::read_file(&config.key_file, config.account_id)?;
             let account = (accounts.by_id.entry(key.id)).or_insert_with(|| Arc::new(Account { key }));
-            let token_hash = blake3::hash(config.token.as_bytes());
-            if config.token.is_empty() || accounts.by_token_hash.insert(token_hash, account.clone()).is_some() {
-                return Err(GatewayError::InvalidToken { index });
-            }
-            let access_key_id = config.s3_access_key_id.clone().unwrap_or_else(|| account.key.id.to_string());
-            let is_valid = !access_key_id.is_empty()
-                && access_key_id.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte));
-            if is_valid && !accounts.by_access_key.contains_key(&access_key_id) {
-                accounts.by_access_key.insert(access_key_id, (account.clone(), config.token.clone()));
-            } else if config.s3_access_key_id.is_some() {
-                return Err(GatewayError::InvalidAccessKeyId { index });
-            }
+            accounts.configured.push(account.clone());
         }
         Ok(accounts)
+    }
+
+    /// Lists the account of each entry of the configuration.
+    pub fn list_configured(&self) -> &[Arc<Account>] {
+        &self.configured
     }
 
     /// Lists the key of each account.
     pub fn list_keys(&self) -> impl Iterator<Item = &Arc<AccountKey>> {
         self.by_id.values().map(|account| &account.key)
-    }
-
-    /// Finds the account that `token` selects.
-    pub fn find_by_token(&self, token: &str) -> Option<&Arc<Account>> {
-        self.by_token_hash.get(&blake3::hash(token.as_bytes()))
-    }
-
-    /// Lists each S3 access key id with its secret.
-    pub fn list_s3_credentials(&self) -> impl Iterator<Item = (&str, &str)> {
-        self.by_access_key.iter().map(|(access_key_id, (_, token))| (&**access_key_id, &**token))
-    }
-
-    /// Finds the account of an S3 request whose signature has been verified.
-    pub fn find_by_access_key(&self, access_key_id: &str) -> Option<&Arc<Account>> {
-        self.by_access_key.get(access_key_id).map(|(account, _)| account)
     }
 
     /// Finds the account with `account_id`.

@@ -5,11 +5,14 @@
 
 mod accounts;
 mod activity;
+mod authorization;
+mod credentials;
 mod http;
 mod renewal;
 mod server;
 mod spool;
 mod tls;
+pub mod tokens;
 mod uploads;
 
 pub use server::{Gateway, GatewayError};

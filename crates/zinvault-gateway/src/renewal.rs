@@ -7,6 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::TryFutureExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
@@ -19,6 +20,7 @@ use zinvault_client::wire::{ErrorCode, WireError};
 use zinvault_ledger::ids::AccountId;
 
 use crate::accounts::Accounts;
+use crate::authorization::Grant;
 
 /// A failed renewal is tried at least this often before its file expires.
 const CHECKS_PER_WINDOW: u64 = 8;
@@ -104,18 +106,20 @@ impl RenewalService {
     }
 
     /// Returns the expiry for a new path of the file of `entry`, after a renewal unless most of its term is left.
-    pub async fn ensure_most_of_term(&self, account_id: AccountId, entry: &Entry) -> Result<u64, WireError> {
-        let archive = self.archives.iter().find(|it| it.account.id == account_id).expect("the account is configured");
+    pub async fn ensure_most_of_term(&self, grant: &Grant, entry: &Entry) -> Result<u64, WireError> {
+        let archive = self.archives.iter().find(|it| it.account.id == grant.key.id).expect("the account is configured");
         let term_ms = archive.client.get_recent_parameters().await.retention_ms;
         if let Some(expiry_ms) = entry.expires_at_ms.filter(|&it| it > get_current_time_ms() + term_ms / 2) {
             return Ok(expiry_ms);
         }
         let timeout = UPLOAD_TIMEOUT_TIME_UNITS * archive.client.network().time_unit();
-        match Box::pin(archive.ensure_most_of_term(entry.digest.file_id, timeout)).await {
-            Ok(deal) => Ok(Box::pin(archive.catalog()?.publish_changes()).await.map(|()| deal.expires_at_ms)?),
-            Err(ArchiveError::Client(error)) => Err(error.into()),
-            Err(error) => Err(WireError::new(ErrorCode::Unavailable, error)),
-        }
+        let renewal =
+            Box::pin(archive.ensure_most_of_term(entry.digest.file_id, timeout)).map_err(|error| match error {
+                ArchiveError::Client(error) => error.into(),
+                error => WireError::new(ErrorCode::Unavailable, error),
+            });
+        let deal = grant.pay_for(archive.client.network().compute_price(entry.digest.size), renewal).await?;
+        Ok(Box::pin(archive.catalog()?.publish_changes()).await.map(|()| deal.expires_at_ms)?)
     }
 
     /// Checks each account regularly. Never returns.

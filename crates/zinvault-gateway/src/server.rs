@@ -17,10 +17,12 @@ use zinvault_fs::lock_directory;
 use zinvault_http::{HttpServer, bind_listener};
 
 use crate::accounts::Accounts;
+use crate::credentials::Credentials;
 use crate::http::sites::Sites;
 use crate::http::{Services, build_router, s3};
 use crate::renewal::RenewalService;
 use crate::tls::build_acceptor;
+use crate::tokens::budget::Budgets;
 use crate::uploads::Uploads;
 
 /// Each upload that waits for its receipt holds a connection. They get at most half of the file descriptors.
@@ -35,6 +37,8 @@ pub enum GatewayError {
     InvalidToken { index: usize },
     #[error("accounts[{index}].s3_access_key_id must be unique, and consist of ASCII letters, digits and `-_.`")]
     InvalidAccessKeyId { index: usize },
+    #[error("cannot read the token file {path}: {cause}")]
+    TokenFile { path: PathBuf, cause: std::io::Error },
     #[error("s3_domains has {0:?}, expected a host name such as \"s3.office.example\"")]
     InvalidDomain(String),
     #[error("{0}")]
@@ -65,15 +69,17 @@ impl Gateway {
         let to_directory_error = |cause| GatewayError::DataDirectory { path: config.data_dir.clone(), cause };
         zinvault_fs::create_leaf_directory(&config.data_dir).map_err(to_directory_error)?;
         let directory_lock = lock_directory(&config.data_dir).map_err(to_directory_error)?;
+        let budgets = Budgets::open(&config.data_dir).map_err(to_directory_error)?;
+        let credentials = Credentials::open(config, &accounts, budgets.clone())?;
         let tls_acceptor = config.tls.as_ref().map(build_acceptor).transpose()?;
         let bind_address = |address| bind_listener(address).map_err(|cause| GatewayError::Listen { address, cause });
         let (listener, s3_listener) = (bind_address(config.listen)?, config.s3_listen.map(bind_address).transpose()?);
         let client = Client::start(network, &config.nodes, Some(config.data_dir.clone()))?;
         let sites = Sites::open(&config.sites, &client, &accounts).map_err(GatewayError::InvalidSite)?;
-        let uploads =
-            Uploads::resume(client.clone(), &accounts, &config.data_dir, config.limits).map_err(to_directory_error)?;
+        let uploads = Uploads::resume(client.clone(), &accounts, &budgets, &config.data_dir, config.limits)
+            .map_err(to_directory_error)?;
         let renewal = RenewalService::new(&client, &accounts, &config.data_dir, config.auto_renew);
-        let services = Services::new(client, accounts, uploads, renewal, sites);
+        let services = Services::new(client, accounts, credentials, uploads, renewal, sites);
         let s3_backend = config.s3_listen.map(|_| s3::Backend::open(services.clone(), s3_domains, &config.data_dir));
         let s3_api = s3_listener.zip(s3_backend.transpose().map_err(to_directory_error)?);
         Ok(Self { listener, s3_api, tls_acceptor, services, _directory_lock: directory_lock })
@@ -87,6 +93,7 @@ impl Gateway {
         config.tls.as_ref().map(build_acceptor).transpose()?;
         let to_directory_error = |cause| GatewayError::DataDirectory { path: config.data_dir.clone(), cause };
         zinvault_fs::get_parent_directory(&config.data_dir).metadata().map_err(to_directory_error)?;
+        Credentials::open(config, &accounts, Budgets::open(&config.data_dir).map_err(to_directory_error)?)?;
         // Nothing drives this runtime, so the client's tasks never run.
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_time()

@@ -22,6 +22,10 @@ pub enum ErrorCode {
     InvalidReceipt,
     /// The bearer token is missing or unknown.
     Unauthorized,
+    /// The token lacks the scope or the path.
+    Forbidden,
+    /// The price is above what is left of the token's monthly budget.
+    BudgetExceeded,
     /// The account does not exist, or its balance is below the price.
     InsufficientBalance,
     /// The server has no such file, block or voter set.
@@ -60,7 +64,8 @@ impl ErrorCode {
             | Self::InvalidRecord
             | Self::InvalidReceipt => StatusCode::BAD_REQUEST,
             Self::Unauthorized => StatusCode::UNAUTHORIZED,
-            Self::InsufficientBalance => StatusCode::PAYMENT_REQUIRED,
+            Self::Forbidden => StatusCode::FORBIDDEN,
+            Self::InsufficientBalance | Self::BudgetExceeded => StatusCode::PAYMENT_REQUIRED,
             Self::NotFound => StatusCode::NOT_FOUND,
             Self::AlreadyRecorded | Self::NameTaken => StatusCode::CONFLICT,
             Self::UploadFailed => StatusCode::GONE,

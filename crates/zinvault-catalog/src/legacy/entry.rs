@@ -161,9 +161,7 @@ impl LogEntry {
             // A superseded write counts as the version just before the one that superseded it.
             if let Some(version_time_ms) = last_time_ms.filter(|_| last_counter > *counter).map(|time_ms| time_ms - 1) {
                 change.add_record(series_id.to_success_key(*counter), 0, 0, &());
-                entry
-                    .iter()
-                    .for_each(|it| change.add_version(it.digest.file_id, it.digest.size, &it.path, version_time_ms));
+                entry.iter().for_each(|it| change.add_version(it, version_time_ms));
                 for (key, value) in write.change.0.iter().filter(|(key, _)| key.first() == Some(&FILE_SECTION)) {
                     change.0.push((key.clone(), replace_time(value, |own_time_ms| own_time_ms.min(version_time_ms))));
                 }

@@ -63,7 +63,7 @@ fn rename_entries(entries: Vec<(Entry, Option<Entry>)>, name_length: usize, new_
     for (entry, old_entry) in entries {
         match old_entry {
             Some(old_entry) => change.repeat_entry(&Entry { modified_at_ms: time_ms, ..old_entry }),
-            None => change.add_deletion(&entry.path, time_ms),
+            None => change.add_deletion(&entry.path, time_ms, None),
         }
         change.repeat_entry(&Entry { path: [new_name, &entry.path[name_length..]].concat(), ..entry });
     }

@@ -11,7 +11,7 @@ async fn rewound_view_has_the_version_of_each_time() {
     {
         change.repeat_entry(&Entry::new(path.into(), &make_deal(number), Attributes::default(), time_ms));
     }
-    [30, 70].into_iter().for_each(|time_ms| change.add_deletion(b"a", time_ms));
+    [30, 70].into_iter().for_each(|time_ms| change.add_deletion(b"a", time_ms, None));
     change.add_record(b"Nversion2".into(), 80, 0, &None::<()>);
     let catalog = fixture.open_catalog();
     catalog.queue_change(change);

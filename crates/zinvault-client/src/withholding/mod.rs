@@ -32,6 +32,15 @@ pub struct OrderDocument {
     pub recorded_at: String,
 }
 
+/// A final order, and its effect together with other deals and orders.
+#[derive(Debug, Serialize)]
+pub struct OrderResult {
+    #[serde(flatten)]
+    pub order: OrderDocument,
+    /// Whether anybody may read the file now. `None` if too few operators answer.
+    pub is_public: Option<bool>,
+}
+
 impl From<&RecordedOrder> for OrderDocument {
     fn from(RecordedOrder { order, height, timestamp_ms }: &RecordedOrder) -> Self {
         Self { order: order.clone(), height: *height, recorded_at: format_timestamp(*timestamp_ms) }

@@ -1,14 +1,14 @@
 //! Submits orders so that no earlier, pending order of the same author overrides them.
 
 use zinvault_ledger::batch::Batch;
-use zinvault_ledger::ids::FileId;
+use zinvault_ledger::ids::{Credits, FileId};
 use zinvault_ledger::records::KeyedSignature;
 use zinvault_ledger::withholding::{
     Order, OrderKind, OrderScope, RecordedOrder, WithholdingBatch, WithholdingRecord, compute_next_sequence,
     strip_repetition,
 };
 
-use super::OrderDocument;
+use super::{OrderDocument, OrderResult};
 use crate::wire::{ErrorCode, WireError, compute_order_lease};
 use crate::{AccountKey, Client, ClientError};
 
@@ -60,6 +60,22 @@ impl Client {
                 return Err(build_conflict_error(&order, &orders));
             }
         }
+    }
+
+    /// Computes what the account of `order` would pay for it now.
+    pub async fn quote_order(&self, order: &Order) -> Result<Credits, ClientError> {
+        let is_free = order.kind == OrderKind::Reinstate
+            || find_effective_order(&self.fetch_scope_orders(order).await?, order.kind).is_some();
+        Ok(if is_free { 0 } else { self.get_recent_parameters().await.compute_withholding_fee() })
+    }
+
+    /// Finds out whether the file of the final `order` is public.
+    pub async fn describe_order_effect(&self, order: OrderDocument) -> OrderResult {
+        let is_public = match self.check_read_access(order.order.file_id, None).await {
+            Ok(()) => Some(true),
+            Err(error) => error.is_withheld().then_some(false),
+        };
+        OrderResult { order, is_public }
     }
 
     /// Submits `order`, again after each block, until it or an order of the same kind and `sequence` is final.

@@ -14,7 +14,8 @@ use zinvault_client::wire::{ErrorCode, WireError};
 use zinvault_ledger::ids::FileId;
 
 use super::Services;
-use super::extract::{authenticate_account, parse_query};
+use super::extract::{authenticate_caller, parse_query};
+use crate::tokens::Scope;
 
 const MAX_PAGE_LENGTH: usize = 1000;
 /// Bounds the time of one search request.
@@ -53,9 +54,11 @@ pub(super) async fn list_files(
     uri: Uri,
     headers: HeaderMap,
 ) -> Result<impl IntoResponse, WireError> {
-    let account = authenticate_account(&services.accounts, &headers)?;
-    let parameters: Parameters = parse_query(&uri)?;
-    let view = services.client.open_catalog(&account.key)?.get_recent_view().await.with_manifest_terms();
+    let caller = authenticate_caller(&services, &headers)?;
+    let mut parameters: Parameters = parse_query(&uri)?;
+    let grant = caller.authorize_prefix(Scope::List, parameters.prefix.as_bytes())?;
+    parameters.prefix = String::from_utf8_lossy(grant.narrow_prefix(parameters.prefix.as_bytes())?).into_owned();
+    let view = services.client.open_catalog(&grant.key)?.get_recent_view().await.with_manifest_terms();
     let page = match parameters.search.trim().parse() {
         Ok(file_id) => find_paths(&view, file_id, &parameters).await?,
         Err(_) => scan_paths(&view, &parameters).await?,

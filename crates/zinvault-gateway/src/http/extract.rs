@@ -1,6 +1,5 @@
 //! Parses the parts of a request. Every rejection has the API's JSON error body.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::{FromRequestParts, Path, Query, Request};
@@ -12,7 +11,9 @@ use zinvault_client::wire::{ErrorCode, WireError};
 use zinvault_http::discard_body;
 use zinvault_ledger::ids::FileId;
 
-use crate::accounts::{Account, Accounts};
+use super::Services;
+use crate::authorization::{Caller, Grant};
+use crate::tokens::Scope;
 
 /// A longer `wait_ms` is reduced to this.
 const MAX_WAIT: Duration = Duration::from_secs(3600);
@@ -58,12 +59,28 @@ pub(super) fn compute_deadline(wait_ms: u64) -> Instant {
     Instant::now() + Duration::from_millis(wait_ms).min(MAX_WAIT)
 }
 
-/// Finds the account that the bearer token selects.
-pub(super) fn authenticate_account(accounts: &Accounts, headers: &HeaderMap) -> Result<Arc<Account>, WireError> {
+/// Finds the holder of the bearer token.
+pub(super) fn authenticate_caller(services: &Services, headers: &HeaderMap) -> Result<Caller, WireError> {
     let credentials = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
     let Some((_, token)) = credentials.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("Bearer")) else {
         return Err(WireError::new(ErrorCode::Unauthorized, "the header `Authorization: Bearer TOKEN` is missing"));
     };
-    let account = accounts.find_by_token(token.trim()).cloned();
-    account.ok_or_else(|| WireError::new(ErrorCode::Unauthorized, "the bearer token selects no account"))
+    services.credentials.find_by_secret(token.trim())
+}
+
+/// Returns the permission to read `file_id` as its owner. A request without it reads as the public does.
+pub(super) async fn authorize_owner_read(
+    services: &Services,
+    headers: &HeaderMap,
+    file_id: FileId,
+) -> Result<Option<Grant>, WireError> {
+    if !headers.contains_key(header::AUTHORIZATION) {
+        return Ok(None);
+    }
+    let grant =
+        async { authenticate_caller(services, headers)?.authorize_file(Scope::Read, file_id, &services.uploads).await };
+    match grant.await {
+        Err(error) if matches!(error.code, ErrorCode::Unauthorized | ErrorCode::Forbidden) => Ok(None),
+        result => result.map(Some),
+    }
 }

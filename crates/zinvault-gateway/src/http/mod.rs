@@ -17,6 +17,7 @@ pub(crate) mod sites;
 mod status;
 mod upload;
 mod verify;
+mod withholding;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,10 +30,12 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use zinvault_client::Client;
 use zinvault_client::wire::{ErrorCode, WireError};
 use zinvault_http::check_body_fields;
+use zinvault_ledger::withholding::OrderKind;
 
 use crate::accounts::Accounts;
 use crate::activity::ActivityLog;
 use crate::admission::Quota;
+use crate::credentials::Credentials;
 use crate::renewal::RenewalService;
 use crate::uploads::Uploads;
 
@@ -45,6 +48,7 @@ const ADMISSION_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) struct Services {
     pub client: Arc<Client>,
     pub accounts: Accounts,
+    pub credentials: Credentials,
     pub uploads: Arc<Uploads>,
     pub renewal: RenewalService,
     pub activity: ActivityLog,
@@ -60,6 +64,7 @@ impl Services {
     pub fn new(
         client: Arc<Client>,
         accounts: Accounts,
+        credentials: Credentials,
         uploads: Arc<Uploads>,
         renewal: RenewalService,
         sites: sites::Sites,
@@ -67,6 +72,7 @@ impl Services {
         Arc::new(Self {
             client,
             accounts,
+            credentials,
             uploads,
             renewal,
             activity: ActivityLog::default(),
@@ -98,6 +104,8 @@ pub(crate) fn build_router(services: Arc<Services>) -> Router {
         // The handlers below parse their queries, and refuse unknown and repeated keys.
         .route("/v1/files", post(upload::post_file).layer(from_fn(forwarded_prefix::apply_forwarded_prefix)))
         .route("/v1/files/{file_id}/receipt", get(receipt::get_receipt))
+        .route("/v1/files/{file_id}/withhold", withholding::build_route(OrderKind::Withhold))
+        .route("/v1/files/{file_id}/reinstate", withholding::build_route(OrderKind::Reinstate))
         .route("/v1/account/files", get(catalog::list_files))
         .merge(sites::build_router())
         .method_not_allowed_fallback(reject_method)

@@ -17,7 +17,7 @@ use zinvault_client::{AccountKey, ClientError, FileReader, ReadCache};
 use zinvault_ledger::ids::FileId;
 
 use super::Services;
-use super::extract::{FileIdParameter, authenticate_account};
+use super::extract::{FileIdParameter, authorize_owner_read};
 use super::range::{Selection, select_range};
 use crate::uploads::Upload;
 
@@ -43,9 +43,7 @@ pub(super) async fn get_file(
 ) -> Result<Response, WireError> {
     services.read_admission.wait_for_turn().await;
     let (Parts { method, headers, .. }, _) = request.into_parts();
-    let account =
-        headers.contains_key(header::AUTHORIZATION).then(|| authenticate_account(&services.accounts, &headers));
-    let account = account.and_then(Result::ok).map(|account| account.key.clone());
+    let account = authorize_owner_read(&services, &headers, file_id).await?.map(|grant| grant.key.clone());
     // The file can be withheld at any time, and with a token it may be withheld already.
     let cache_control =
         HeaderValue::from_static(if account.is_some() { "private, no-cache" } else { "public, no-cache" });

@@ -18,7 +18,7 @@ use zinvault_client::{Client, ClientError, Progress, StageDurations};
 use zinvault_ledger::ids::{AccountId, FileId};
 
 use super::Services;
-use super::extract::{FileIdParameter, authenticate_account, compute_deadline, parse_query};
+use super::extract::{FileIdParameter, authenticate_caller, compute_deadline, parse_query};
 use crate::uploads::{NameId, Upload};
 
 #[derive(Deserialize)]
@@ -108,7 +108,7 @@ async fn wait_for_file(
         Some(name_id) => services.uploads.list_name_uploads(name_id, &file_id),
         None => services.uploads.list_uploads(&file_id),
     };
-    let token_account_id = authenticate_account(&services.accounts, headers).ok().map(|account| account.key.id);
+    let token_account_id = authenticate_caller(services, headers).ok().map(|caller| caller.get_account_id());
     if let Some(account_id) = parameters.account_id.or(token_account_id) {
         let search_network =
             || wait_for_network(&services.client, file_id, Some(account_id), parameters.latest, deadline);

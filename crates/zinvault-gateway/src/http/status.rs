@@ -11,7 +11,7 @@ use zinvault_client::wire::{ErrorCode, WireError};
 use zinvault_client::{ClientError, FileDeal, FileHistory, FileState, FileStatus};
 
 use super::Services;
-use super::extract::{FileIdParameter, authenticate_account};
+use super::extract::{FileIdParameter, authenticate_caller};
 
 /// How long a status waits for a later deal than that of a receipt in memory.
 const RENEWAL_SEARCH_TIME_UNITS: u32 = 2;
@@ -58,10 +58,11 @@ pub(super) async fn get_account(
     State(services): State<Arc<Services>>,
     headers: HeaderMap,
 ) -> Result<Json<Value>, WireError> {
-    let account = authenticate_account(&services.accounts, &headers)?;
+    let account = authenticate_caller(&services, &headers)?.authorize_status();
     services.client.check_account_id(&account.key).await?;
     let mut status = json!(services.client.get_account(account.key.id).await?);
     status["expiry_warning"] = services.renewal.get_account_warning(&account.key.id).into();
+    status["token"] = account.get_caller().describe_token();
     Ok(Json(status))
 }
 

@@ -19,11 +19,12 @@ use zinvault_ledger::ids::FileId;
 
 use super::Services;
 use super::body::receive_upload;
-use super::extract::{authenticate_account, compute_deadline, parse_query};
+use super::extract::{authenticate_caller, compute_deadline, parse_query};
 use super::privacy::check_privacy_headers;
 use super::receipt::build_pending_body;
 use super::recheck::find_current_entry;
 use crate::accounts::QUOTE_TIMEOUT;
+use crate::tokens::Scope;
 use crate::uploads::{
     Commitment, Listing, ListingReceiver, Submission, build_concurrent_write_error, build_name_taken_error,
     build_write, compute_flow_id,
@@ -109,13 +110,15 @@ async fn accept_upload(
     headers: &HeaderMap,
     body: &mut BodyDataStream,
 ) -> Result<(Option<Instant>, ReceiptForm, Submission, ListingReceiver), WireError> {
-    let account = authenticate_account(&services.accounts, headers)?;
+    let caller = authenticate_caller(services, headers)?;
     let parameters: Parameters = parse_query(uri)?;
+    let grant = caller.authorize_path(Scope::Write, parameters.name.as_deref().unwrap_or_default().as_bytes())?;
+    grant.check_encryption(false)?;
     check_privacy_headers(headers)?;
     if let Some(Err(error)) = parameters.name.clone().map(|name| ArchivePath::new(name.into())) {
         return Err(WireError::new(ErrorCode::BadRequest, format!("invalid name: {error}")));
     }
-    let (account_id, declared_size) = (account.key.id, body.size_hint().exact());
+    let (account_id, declared_size) = (grant.key.id, body.size_hint().exact());
     let catalog = services.uploads.get_catalog(&account_id);
     let (guard, unexpected_id) = Box::pin(evaluate_replaces(catalog, &parameters)).await?;
     // A guard does not supersede an earlier request, which would replace the file once its body has arrived.
@@ -146,7 +149,7 @@ async fn accept_upload(
     Ok((
         deadline,
         parameters.form,
-        services.uploads.submit_upload(&account, received, listing, probe_timeout).await?,
+        services.uploads.submit_upload(&grant, received, listing, probe_timeout).await?,
         listing_receiver,
     ))
 }

@@ -13,6 +13,7 @@ use zinvault_ledger::ids::FileId;
 
 use super::names::{NameRequest, PendingName, PendingNames, build_concurrent_write_error, compute_name_id};
 use crate::accounts::QUOTE_TIMEOUT;
+use crate::tokens::budget::BudgetReservation;
 
 /// After this time without a waiting client, the name of a [`Commitment::WhileAwaited`] upload is no longer sent.
 const ABANDONMENT_TIME_UNITS: u32 = 3;
@@ -53,10 +54,12 @@ pub(crate) type ListingReceiver = oneshot::Receiver<Result<bool, WireError>>;
 pub(crate) struct Listing {
     /// Set to refuse the upload while other content is pending for its name.
     pub is_exclusive: bool,
-    catalog: Arc<Catalog>,
-    write: PendingWrite,
+    /// Set if the request's token has a budget.
+    pub(super) budget: Option<BudgetReservation>,
+    pub(super) catalog: Arc<Catalog>,
+    pub(super) write: PendingWrite,
     /// The write that `write` has replaced.
-    abandoned_write: Option<Box<PendingWrite>>,
+    pub(super) abandoned_write: Option<Box<PendingWrite>>,
     commitment: Commitment,
     result_sender: oneshot::Sender<Result<bool, WireError>>,
 }
@@ -74,7 +77,15 @@ impl Listing {
     pub fn new(catalog: Arc<Catalog>, write: PendingWrite, commitment: Commitment) -> (Self, ListingReceiver) {
         let (result_sender, result_receiver) = oneshot::channel();
         (
-            Self { is_exclusive: false, catalog, write, abandoned_write: None, commitment, result_sender },
+            Self {
+                is_exclusive: false,
+                budget: None,
+                catalog,
+                write,
+                abandoned_write: None,
+                commitment,
+                result_sender,
+            },
             result_receiver,
         )
     }

@@ -1,5 +1,6 @@
 //! Takes each upload from admission through the spool to its receipt or failure, whether or not its client waits.
 
+mod charge;
 mod listing;
 mod names;
 mod registry;
@@ -31,9 +32,11 @@ pub(crate) use registry::Upload;
 pub(crate) use send_queue::compute_flow_id;
 use send_queue::{QueueSlot, SendQueue};
 
-use crate::accounts::{Account, Accounts};
+use crate::accounts::Accounts;
 use crate::admission::{Quota, Reservation};
+use crate::authorization::Grant;
 use crate::spool::{Failure, FailureStore, Spool, SpoolRecord, SpoolWriter, UploadAttributes, UploadHeader};
+use crate::tokens::budget::Budgets;
 
 /// A start deletes older failure markers, unless their uploads are still in the spool.
 const FAILURE_RETENTION_MS: u64 = 30 * 24 * 3600 * 1000;
@@ -105,6 +108,7 @@ impl Uploads {
     pub fn resume(
         client: Arc<Client>,
         accounts: &Accounts,
+        budgets: &Arc<Budgets>,
         data_directory: &Path,
         limits: GatewayLimits,
     ) -> io::Result<Arc<Self>> {
@@ -141,17 +145,22 @@ impl Uploads {
                     stage_timer: StageTimer::start(),
                     early_lookup: None,
                 };
-                let listing = Listing::resume(&uploads.catalogs[&account_id], &record.attributes.metadata);
+                let mut listing = Listing::resume(&uploads.catalogs[&account_id], &record.attributes.metadata);
+                listing.budget = budgets.resume_reservation(&record.attributes.metadata);
                 let name = listing.register_name(&uploads.pending_names, file_id).map_err(io::Error::other)?;
                 if name.as_ref().is_some_and(|name| uploads.failure_keys.lock().contains(&(name.id, account_id))) {
+                    listing.budget.take().map(|budget| budget.settle_price(0));
                     uploads.spool.release_record(record);
                 } else {
                     uploads.start_upload(account.key.clone(), record, listing, name, admission, true);
                 }
             } else {
+                // Its reservation stays too.
+                drop(budgets.resume_reservation(&record.attributes.metadata));
                 tracing::warn!(%file_id, %account_id, "an upload stays in the spool until its account is configured");
             }
         }
+        budgets.cancel_unresumed_reservations();
         for catalog in uploads.catalogs.values() {
             let catalog = catalog.clone();
             uploads.spawn_task(async move { catalog.run_publisher().await });
@@ -243,16 +252,19 @@ impl Uploads {
     /// See [`Upload::probe_copies`] for `probe_timeout`.
     pub async fn submit_upload(
         self: &Arc<Self>,
-        account: &Account,
+        account: &Grant,
         ReceivedUpload { digest, body, mut admission, buffer_bytes }: ReceivedUpload,
-        listing: Listing,
+        mut listing: Listing,
         probe_timeout: Duration,
     ) -> Result<Submission, WireError> {
+        listing.apply_grant(account)?;
         let earlier_upload = self.find_upload(&digest.file_id, &account.key.id);
         if let Some(upload) = &earlier_upload {
             upload.probe_copies(&self.client, &account.key, probe_timeout).await;
         }
-        let is_paid = match earlier_upload.filter(|upload| upload.is_live(get_current_time_ms())) {
+        let live_upload = earlier_upload.filter(|upload| upload.is_live(get_current_time_ms()));
+        let is_joining = live_upload.is_some();
+        let is_paid = match live_upload {
             Some(upload) if !listing.has_path() && upload.result.get().is_none() => {
                 return Ok(Submission { upload, name_id: None, has_separate_name: false });
             }
@@ -265,6 +277,7 @@ impl Uploads {
         if is_paid {
             Box::pin(listing.check_name_balance(&self.client, &account.key, &digest.file_id)).await?;
         }
+        listing.reserve_budget(&self.client, account, &digest, is_joining).await?;
         let (uploads, account, metadata) = (self.clone(), account.key.clone(), listing.encode_metadata().await);
         let name = listing.register_name(&self.pending_names, digest.file_id)?;
         let (name_id, has_separate_name) =
@@ -273,6 +286,9 @@ impl Uploads {
         let task = tokio::spawn(async move {
             let account_id = account.id;
             uploads.clear_failure(digest.file_id, account_id).await?;
+            if let Some(budget) = &mut listing.budget {
+                budget.persist_for_record(&metadata).await?;
+            }
             let attributes = UploadAttributes { metadata, ..UploadAttributes::default() };
             let header = UploadHeader { account_id, digest, attributes };
             let record = match body {
@@ -291,11 +307,12 @@ impl Uploads {
         self: &Arc<Self>,
         account: Arc<AccountKey>,
         record: SpoolRecord,
-        listing: Listing,
+        mut listing: Listing,
         name: Option<PendingName>,
         admission: Admission,
         is_resumed: bool,
     ) -> Arc<Upload> {
+        listing.budget.iter_mut().for_each(|budget| budget.mark_spooled());
         let (file_id, mut registry) = (record.digest.file_id, self.registry.lock());
         // If the running upload failed while this one was being spooled, its marker applies to both.
         let has_marker = self.failure_keys.lock().contains(&(file_id, account.id));
@@ -342,12 +359,14 @@ impl Uploads {
 
     /// Clients get the receipt only once the network also has the sender's write.
     async fn run_upload(self: Arc<Self>, mut task: Box<UploadTask>) {
+        let settlement;
         if let Some(request) = &task.request {
             let result = self
                 .read_cache
                 .cache_upload(request, pin!(task.listing.upload_file(&self.client, request)))
                 .await
                 .map_err(WireError::from);
+            settlement = task.listing.settle_budget(&self.client, result.as_ref().ok(), Some(request));
             match &result {
                 Ok(receipt) => {
                     Box::pin(self.finish_listing(task.listing, &task.upload, receipt, task.name.as_ref())).await
@@ -356,8 +375,15 @@ impl Uploads {
             }
             drop(task.pending_slot);
             self.registry.lock().finish_upload(task.upload.clone(), result);
-        } else if let Ok(receipt) = task.upload.result.wait().await {
-            Box::pin(self.finish_listing(task.listing, &task.upload, receipt, task.name.as_ref())).await;
+        } else {
+            let receipt = task.upload.result.wait().await.as_ref().ok();
+            settlement = task.listing.settle_budget(&self.client, receipt, None);
+            if let Some(receipt) = receipt {
+                Box::pin(self.finish_listing(task.listing, &task.upload, receipt, task.name.as_ref())).await;
+            }
+        }
+        if let Some(settlement) = settlement {
+            let _ = settlement.wait_until_durable().await;
         }
         self.spool.release_record(task.record);
         drop(task.spool_bytes);

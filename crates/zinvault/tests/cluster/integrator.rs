@@ -53,6 +53,7 @@ fn run_browser_test(file_name: &str, devnet_options: &str) {
 #[test]
 #[ignore = "needs boto3, the AWS CLI, rclone and openssl; .ci/run installs them and runs it"]
 fn s3_clients_work() {
-    let (script, devnet) = (concat!(env!("CARGO_MANIFEST_DIR"), "/tests/s3/main.py"), Devnet::start("--operators 4"));
+    let (script, devnet) =
+        (concat!(env!("CARGO_MANIFEST_DIR"), "/tests/s3/main.py"), Devnet::start("--operators 4 --clients 5"));
     run_against_gateway(&devnet, Command::new("python3").arg("-B").arg(script).arg(devnet.get_path("cluster.json")));
 }

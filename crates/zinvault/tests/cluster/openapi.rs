@@ -145,11 +145,25 @@ fn gateway_responds_as_its_openapi_document_says() {
         let path = format!("/v1/files?name=unnamed/{file_id}&replaces={replaces}");
         checker.check_request(build_post(&path, "other").bearer_auth(token), expected_status);
     }
-    run_command(&[&"withhold", &file_id, &"--reason=order 17", &"--config", &clients[0].config]);
+    let (config, account_id) = (devnet.cluster.gateways[0].command.last().unwrap(), clients[0].account_id.to_string());
+    let created = run_command(&[
+        &"gateway",
+        &"token",
+        &"create",
+        &"a",
+        &"--scopes=read",
+        &"--account",
+        &account_id,
+        &"--config",
+        config,
+    ]);
+    let build_order = |suffix: &str, token: &str| build_post(&format!("{file_path}/{suffix}"), "").bearer_auth(token);
+    checker.check_request(build_order("withhold?reason=order+17", created[0]["token"].as_str().unwrap()), 403);
+    checker.check_request(build_order("withhold?reason=order+17", token), 200);
     for (suffix, expected_status) in [("", 451), ("/status", 200), ("/history", 200)] {
         checker.check_request(build_read(suffix), expected_status);
     }
-    run_command(&[&"reinstate", &file_id, &"--config", &clients[0].config]);
+    checker.check_request(build_order("reinstate", token), 200);
     // While no node answers, the gateway cannot know that the key is wrong.
     (0..4).for_each(|index| devnet.signal_node(index, Signal::STOP));
     checker.check_request(devnet.build_upload(&clients[2].token, b"accepted"), 202);

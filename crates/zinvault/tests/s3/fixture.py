@@ -66,7 +66,8 @@ class TlsGateway:
     def start_process(self):
         with self.config_path.with_suffix(".log").open("a") as log:
             self.process = subprocess.Popen(self.command, stdout=subprocess.PIPE, stderr=log)
-        self.s3_url = json.loads(self.process.stdout.readline())["s3_url"]
+        urls = json.loads(self.process.stdout.readline())
+        self.url, self.s3_url = urls["url"], urls["s3_url"]
 
     def kill_process(self):
         self.process.kill()
@@ -96,9 +97,9 @@ class Fixture(ExitStack):
     def get_credentials(self, account=0):
         return [self.cluster["clients"][account][field] for field in ("s3_access_key_id", "s3_secret_access_key")]
 
-    def create_client(self, bucket=None, url=None, account=0, **options):
+    def create_client(self, bucket=None, url=None, account=0, credentials=None, **options):
         config = Config(**{"read_timeout": TIMEOUT_S, "retries": {"total_max_attempts": 1}, **options})
-        session = boto3.Session(*self.get_credentials(account))
+        session = boto3.Session(*(credentials or self.get_credentials(account)))
         client = session.client(
             "s3", endpoint_url=url or self.gateway["s3_url"], verify=self.certificate, config=config
         )

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use s3s::dto::{Bucket, ListBucketsInput, ListBucketsOutput};
 use s3s::path::check_bucket_name;
 use s3s::{S3Result, s3_error};
-use zinvault_catalog::{Change, Setting};
+use zinvault_catalog::{Change, Setting, View};
 use zinvault_client::time::get_current_time_ms;
 
 use super::object::to_timestamp;
@@ -14,9 +14,13 @@ use super::to_s3_error;
 
 const MAX_PAGE_LENGTH: i32 = 10_000;
 
+pub(super) async fn find_bucket_setting(view: &View, bucket: &str) -> Option<Setting> {
+    view.read_buckets(bucket.as_bytes()).await.remove(bucket.as_bytes())
+}
+
 impl Session<'_> {
     pub async fn find_bucket_setting(&self, bucket: &str) -> Option<Setting> {
-        self.view.read_buckets(bucket.as_bytes()).await.remove(bucket.as_bytes())
+        find_bucket_setting(&self.view, bucket).await
     }
 
     /// Succeeds for an existing bucket too, as S3 does in its default region.
@@ -55,14 +59,16 @@ impl Session<'_> {
 
     pub async fn list_buckets(&self, input: ListBucketsInput) -> S3Result<ListBucketsOutput> {
         let (prefix, mut creation_times) = (input.prefix.as_deref().unwrap_or_default().as_bytes(), BTreeMap::new());
-        let mut entries = self.view.list_entries(prefix);
+        let mut entries = self.view.list_entries(self.grant.narrow_prefix(prefix).map_err(to_s3_error)?);
         while let Some(entry) = entries.read_entry().await {
             if let Some(length) = entry.path.iter().position(|&byte| byte == b'/').filter(|_| is_live(&entry)) {
                 creation_times.insert(entry.path[..length].to_vec(), entry.modified_at_ms);
                 entries.skip_past_prefix(&entry.path[..=length]);
             }
         }
-        let settings = self.view.read_buckets(prefix).await.into_iter().filter(|(_, setting)| setting.is_enabled);
+        let settings = self.view.read_buckets(prefix).await.into_iter().filter(|(name, setting)| {
+            setting.is_enabled && self.grant.narrow_prefix(&[name, &b"/"[..]].concat()).is_ok()
+        });
         creation_times.extend(settings.map(|(name, setting)| (name, setting.time_ms)));
         self.check_view()?;
 

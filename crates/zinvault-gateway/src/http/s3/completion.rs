@@ -101,7 +101,7 @@ impl Session<'_> {
             Ok(upload) => upload,
             // An earlier attempt may have succeeded after its client left, and after this session was opened.
             Err(error) => {
-                let session = self.backend.open_account(self.account).await;
+                let session = self.backend.open_account(&self.grant).await;
                 let entry = session.find_object(&build_path(&input.bucket, &input.key)).await?.filter(|entry| {
                     entry.attributes.headers.get(UPLOAD_ID_ATTRIBUTE) == Some(&input.upload_id)
                         && Some(entry.get_etag()) == compute_etag(get_stated_parts(&input))
@@ -136,10 +136,10 @@ impl Session<'_> {
         let completion = Arc::new(Completion { input, condition, file_id: SetOnce::new(), result: SetOnce::new() });
         *state = UploadState::Completing(completion.clone());
         drop(state);
-        let (backend, account, task_completion) = (self.backend.clone(), self.account.clone(), completion.clone());
+        let (backend, grant, task_completion) = (self.backend.clone(), self.grant.clone(), completion.clone());
         tokio::spawn(async move {
             // A wait for the network here would delay the keep-alive response, which needs the file id.
-            let session = backend.open_local_session(&account);
+            let session = backend.open_local_session(&grant);
             let result = session.run_completion(&upload, &task_completion, headers, reserved).await;
             if result.is_err() {
                 *upload.state.lock() = UploadState::AcceptingParts;

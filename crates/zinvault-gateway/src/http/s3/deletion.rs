@@ -9,11 +9,13 @@ use s3s::{S3ErrorCode, S3Request, S3Result, s3_error};
 use zinvault_catalog::{Catalog, Change, Condition, Entry, EtagSet, PendingWrite};
 
 use super::admission::SharedBodyState;
+use super::authorization::get_grant;
 use super::checksums::BodyCheck;
 use super::conditions::{check_condition, parse_condition, parse_date};
 use super::listing::MAX_PAGE_LENGTH;
 use super::session::{Session, build_path, check_version_id};
 use super::to_s3_error;
+use crate::authorization::Grant;
 
 /// Converts the conditions on one object of `DeleteObjects`.
 fn build_condition(ObjectIdentifier { e_tag, size, last_modified_time, .. }: &ObjectIdentifier) -> Condition {
@@ -49,9 +51,10 @@ fn check_xml_body<T>(request: &S3Request<T>) -> S3Result {
     Ok(())
 }
 
-fn build_checked_path(bucket: &str, key: &str, version_id: Option<&str>) -> S3Result<Vec<u8>> {
+fn build_checked_path(grant: &Grant, bucket: &str, key: &str, version_id: Option<&str>) -> S3Result<Vec<u8>> {
     check_version_id(version_id)?;
-    s3s::path::check_key(key).then(|| build_path(bucket, key)).ok_or_else(|| s3_error!(KeyTooLongError))
+    let path = s3s::path::check_key(key).then(|| build_path(bucket, key)).ok_or_else(|| s3_error!(KeyTooLongError))?;
+    grant.check_path(&path).map(|()| path).map_err(to_s3_error)
 }
 
 /// The deletion that one catalog entry makes.
@@ -65,9 +68,9 @@ pub(super) enum Deletion {
 }
 
 /// Records the deletion of an unknown key too, since a view may lack that key.
-fn build_change(path: &[u8]) -> Change {
+fn build_change(grant: &Grant, path: &[u8]) -> Change {
     let mut change = Change::default();
-    change.remove_entry(path);
+    change.remove_entry_as(path, grant.get_label());
     change
 }
 
@@ -77,9 +80,10 @@ fn begin_deletion(catalog: &Catalog, change: Change) -> Deletion {
 
 pub(super) fn plan_deletion(catalog: &Catalog, request: &S3Request<DeleteObjectInput>) -> S3Result<Deletion> {
     let (condition, input) = (parse_condition(&request.headers, "")?, &request.input);
-    let path = build_checked_path(&input.bucket, &input.key, input.version_id.as_deref())?;
+    let grant = get_grant(request)?;
+    let path = build_checked_path(grant, &input.bucket, &input.key, input.version_id.as_deref())?;
     Ok(match condition.is_empty() {
-        true => begin_deletion(catalog, build_change(&path)),
+        true => begin_deletion(catalog, build_change(grant, &path)),
         false => Deletion::Conditional { path, condition },
     })
 }
@@ -90,15 +94,16 @@ pub(super) type PlannedDeletions = Vec<(S3Result<Deletion>, Vec<usize>)>;
 /// The objects without a condition share one write.
 pub(super) fn plan_deletions(catalog: &Catalog, request: &S3Request<DeleteObjectsInput>) -> S3Result<PlannedDeletions> {
     check_xml_body(request)?;
+    let grant = get_grant(request)?;
     let DeleteObjectsInput { bucket, delete: Delete { objects, .. }, .. } = &request.input;
     if objects.len() > MAX_PAGE_LENGTH as usize {
         return Err(s3_error!(MalformedXML, "a request may delete {MAX_PAGE_LENGTH} objects, not {}", objects.len()));
     }
     let (mut change, mut indices, mut deletions) = (Change::default(), Vec::new(), Vec::new());
     for (index, object) in objects.iter().enumerate() {
-        match (build_checked_path(bucket, &object.key, object.version_id.as_deref()), build_condition(object)) {
+        match (build_checked_path(grant, bucket, &object.key, object.version_id.as_deref()), build_condition(object)) {
             (Ok(path), condition) if condition.is_empty() => {
-                change.remove_entry(&path);
+                change.remove_entry_as(&path, grant.get_label());
                 indices.push(index);
             }
             (path, condition) => {
@@ -124,13 +129,15 @@ impl Session<'_> {
         let check_entry =
             |entry: Option<&Entry>| check_condition(condition, Some(entry.ok_or(S3ErrorCode::NoSuchKey)?));
         loop {
-            let mut pending = match self.begin_guarded_write(path, build_change(path).into(), false, check_entry).await
+            let mut pending = match self
+                .begin_guarded_write(path, build_change(&self.grant, path).into(), false, check_entry)
+                .await
             {
                 Err(error) if *error.code() == S3ErrorCode::NoSuchKey => return Ok(()),
                 result => result?,
             };
             pending.add_change(self.build_bucket_change(bucket).await);
-            if self.catalog.apply_write(&pending, None).await.map_err(to_s3_error)? {
+            if self.apply_pending_write(&pending, None).await? {
                 return Ok(());
             }
         }
@@ -144,7 +151,7 @@ impl Session<'_> {
             Deletion::Unconditional(mut pending) => {
                 Box::pin(self.check_current_bucket(bucket)).await?;
                 pending.add_change(self.build_bucket_change(bucket).await);
-                Box::pin(self.catalog.apply_write(&pending, None)).await.map(drop).map_err(to_s3_error)
+                self.apply_pending_write(&pending, None).await.map(drop)
             }
         }
     }

@@ -9,6 +9,7 @@ use super::keys::encode_key;
 use super::object::{get_etag, to_timestamp};
 use super::response::is_xml_text;
 use super::session::{Session, build_path, is_live};
+use super::to_s3_error;
 
 pub(super) const MAX_PAGE_LENGTH: i32 = 1000;
 
@@ -69,7 +70,8 @@ impl Query {
 
 impl Session<'_> {
     async fn read_page(&self, query: &Query, marker: &str) -> S3Result<Page> {
-        let mut entries = self.view.list_entries(&build_path(&query.bucket, &query.prefix));
+        let prefix = build_path(&query.bucket, &query.prefix);
+        let mut entries = self.view.list_entries(self.grant.narrow_prefix(&prefix).map_err(to_s3_error)?);
         match query.find_common_prefix(marker) {
             Some(prefix) => entries.skip_past_prefix(&build_path(&query.bucket, prefix)),
             None => entries.skip_past_path(&build_path(&query.bucket, marker)),

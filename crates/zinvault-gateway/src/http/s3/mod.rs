@@ -3,6 +3,7 @@
 mod addressing;
 mod admission;
 mod assembly;
+mod authorization;
 mod buckets;
 mod checksums;
 mod completion;
@@ -29,7 +30,6 @@ use axum::body::HttpBody;
 use axum::extract::Request;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use s3s::auth::SimpleAuth;
 use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{S3Error, S3ErrorCode};
 use zinvault_client::wire::{ErrorCode, WireError};
@@ -57,13 +57,9 @@ impl Backend {
 
     /// Builds the router of the S3 API.
     pub fn build_router(&self) -> Router {
-        let mut authentication = SimpleAuth::new();
-        for (access_key_id, token) in self.services.accounts.list_s3_credentials() {
-            authentication.register(access_key_id.to_owned(), token.into());
-        }
         let mut builder = S3ServiceBuilder::new(self.clone());
-        builder.set_auth(authentication);
-        builder.set_access(parameters::ParameterCheck);
+        builder.set_auth(authorization::SecretLookup(self.services.clone()));
+        builder.set_access(parameters::AccessCheck(self.services.clone()));
         builder.set_host(self.domains.clone());
         let service = builder.build();
         Router::new().fallback(move |request| handle_request(service, request))
@@ -94,7 +90,11 @@ fn to_s3_error(error: impl Into<WireError>) -> S3Error {
     let s3_code = match code {
         ErrorCode::BadRequest => S3ErrorCode::InvalidRequest,
         ErrorCode::FileTooLarge => S3ErrorCode::EntityTooLarge,
-        ErrorCode::InsufficientBalance | ErrorCode::BadSignature => S3ErrorCode::AccountProblem,
+        ErrorCode::Unauthorized => S3ErrorCode::InvalidAccessKeyId,
+        ErrorCode::Forbidden => S3ErrorCode::AccessDenied,
+        ErrorCode::InsufficientBalance | ErrorCode::BudgetExceeded | ErrorCode::BadSignature => {
+            S3ErrorCode::AccountProblem
+        }
         // Clients repeat `ServiceUnavailable`, which cannot help.
         ErrorCode::ArchiveFull => S3ErrorCode::Custom("ArchiveFull".into()),
         ErrorCode::Busy => S3ErrorCode::SlowDown,

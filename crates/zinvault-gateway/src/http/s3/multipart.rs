@@ -10,12 +10,13 @@ use zinvault_catalog::Setting;
 use zinvault_client::time::get_current_time_ms;
 use zinvault_client::wire::WireError;
 
+use super::buckets::find_bucket_setting;
 use super::checksums::{CHECKSUM_TYPE_HEADER, CheckedBody, Digests, Hasher};
 use super::listing::{Query, resolve_page_length};
 use super::object::{UPLOAD_ID_ATTRIBUTE, build_headers, get_header, parse_attributes, to_timestamp};
 use super::part_store::{OpenUpload, UploadDescription};
 use super::response::is_xml_text;
-use super::session::{Session, build_path};
+use super::session::{Session, build_path, has_objects};
 use super::{Backend, to_s3_error};
 use crate::http::Services;
 use crate::http::body::{BUFFER_LENGTH, PartReader};
@@ -79,9 +80,10 @@ impl Backend {
             return true;
         }
         let Some(account) = self.services.accounts.find_by_id(&upload.account_id) else { return false };
-        let session = self.open_account(account).await;
-        is_deleted_after(session.find_bucket_setting(&upload.bucket).await, upload.started_at_ms)
-            && matches!(session.has_bucket(&upload.bucket).await, Ok(false))
+        let view = self.services.uploads.get_catalog(&account.key.id).get_recent_view().await.with_manifest_terms();
+        is_deleted_after(find_bucket_setting(&view, &upload.bucket).await, upload.started_at_ms)
+            && !has_objects(&view, &upload.bucket).await
+            && view.check_complete().is_ok()
     }
 }
 
@@ -96,7 +98,7 @@ impl Session<'_> {
     /// Fails with `NoSuchUpload` if an interrupted completion has made the upload an object.
     pub async fn abort_upload(&self, input: &AbortMultipartUploadInput) -> S3Result {
         self.backend.abort_upload(self.get_upload(&input.bucket, &input.key, &input.upload_id)?).await?;
-        let session = self.backend.open_account(self.account).await;
+        let session = self.backend.open_account(&self.grant).await;
         let entry = session.find_object(&build_path(&input.bucket, &input.key)).await?;
         match entry.is_some_and(|it| it.attributes.headers.get(UPLOAD_ID_ATTRIBUTE) == Some(&input.upload_id)) {
             true => Err(s3_error!(NoSuchUpload, "the multipart upload {} has been completed", input.upload_id)),
@@ -219,9 +221,11 @@ impl Session<'_> {
         if query.delimiter.is_some() {
             return Err(s3_error!(NotImplemented, "delimiter is not implemented for multipart uploads"));
         }
+        self.grant.narrow_prefix(&build_path(&query.bucket, &query.prefix)).map_err(to_s3_error)?;
         let open_uploads = self.backend.parts.list_uploads(|upload| {
             (upload.account_id, &upload.bucket) == (self.account_id(), &query.bucket)
                 && upload.key.starts_with(&query.prefix)
+                && self.grant.check_path(&build_path(&upload.bucket, &upload.key)).is_ok()
         });
         let describe_upload = |upload: Arc<OpenUpload>| MultipartUpload {
             key: Some(upload.description.key.clone()),

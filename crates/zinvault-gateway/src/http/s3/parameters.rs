@@ -2,6 +2,8 @@
 //!
 //! `s3s` ignores what it does not know, so it would route `PUT /bucket/key?annotation` to `PutObject`.
 
+use std::sync::Arc;
+
 use async_trait::async_trait;
 use axum::extract::Query;
 use axum::http::{HeaderMap, HeaderName, HeaderValue, Uri};
@@ -9,7 +11,9 @@ use s3s::access::{S3Access, S3AccessContext};
 use s3s::dto::{CreateMultipartUploadInput, PutObjectInput, UploadPartInput};
 use s3s::{S3Request, S3Result, s3_error};
 
+use super::authorization::{authorize_request, find_caller};
 use super::object::get_header;
+use crate::http::Services;
 use crate::http::privacy::is_privacy_header;
 
 // Each list of names is separated by spaces. A final `-` matches any rest.
@@ -159,13 +163,14 @@ fn adopt_query_headers<T>(request: &mut S3Request<T>) -> S3Result {
 }
 
 /// Runs after `s3s` has verified the signature and selected the operation.
-pub(super) struct ParameterCheck;
+pub(super) struct AccessCheck(pub Arc<Services>);
 
 #[async_trait]
-impl S3Access for ParameterCheck {
+impl S3Access for AccessCheck {
     async fn check(&self, context: &mut S3AccessContext<'_>) -> S3Result {
-        context.credentials().ok_or_else(|| s3_error!(AccessDenied, "the request is not signed"))?;
-        check_parameters(context.s3_op().name(), context.uri(), context.headers())
+        let caller = find_caller(&self.0, context)?;
+        check_parameters(context.s3_op().name(), context.uri(), context.headers())?;
+        authorize_request(&caller, context)
     }
 
     async fn put_object(&self, request: &mut S3Request<PutObjectInput>) -> S3Result {

@@ -43,7 +43,7 @@ fn select_content<T>(request: &S3Request<T>, entry: &Entry, range: Option<s3s::d
 
     // A client would compare a checksum of the whole object with the part that it receives.
     let has_checksum = part.is_none() && get_header(&request.headers, "x-amz-checksum-mode") == Some("ENABLED");
-    let internal_keys = [UPLOAD_ID_ATTRIBUTE, Attributes::ROOT_LENGTH_KEY];
+    let internal_keys = [UPLOAD_ID_ATTRIBUTE, Attributes::ROOT_LENGTH_KEY, Attributes::TOKEN_KEY];
     let stored_headers = entry.attributes.headers.iter().filter(|(name, _)| !internal_keys.contains(&name.as_str()));
     let mut headers =
         build_headers(stored_headers.filter(|(name, _)| has_checksum || !name.starts_with(CHECKSUM_PREFIX)));
@@ -82,7 +82,7 @@ impl Session<'_> {
         entry: &Entry,
         range: Range<u64>,
     ) -> S3Result<StreamingBlob> {
-        let account = (!is_presigned(&request.uri)).then(|| self.account.key.clone());
+        let account = (!is_presigned(&request.uri)).then(|| self.grant.key.clone());
         let file = open_file(&self.backend.services, entry.digest.file_id, account, &request.headers, true).await;
         let body = file.map_err(to_s3_error)?.build_body(range).await.map_err(to_s3_error)?;
         Ok(s3s::Body::http_body_unsync(body).into())

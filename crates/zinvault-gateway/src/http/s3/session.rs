@@ -9,16 +9,28 @@ use s3s::{S3Request, S3Result, s3_error};
 use zinvault_catalog::{Catalog, Entry, Guard, PendingWrite, View, Write};
 use zinvault_client::ClientError;
 use zinvault_client::time::get_current_time_ms;
+use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::AccountId;
 
+use super::authorization::get_grant;
 pub(super) use super::keys::build_path;
 use super::object::get_header;
 use super::{Backend, to_s3_error};
-use crate::accounts::Account;
+use crate::authorization::Grant;
 
 /// An expired object counts as absent, so that a client's next sync stores it again.
 pub(super) fn is_live(entry: &Entry) -> bool {
     !entry.is_expired(get_current_time_ms())
+}
+
+pub(super) async fn has_objects(view: &View, bucket: &str) -> bool {
+    let mut entries = view.list_entries(&build_path(bucket, ""));
+    while let Some(entry) = entries.read_entry().await {
+        if is_live(&entry) {
+            return true;
+        }
+    }
+    false
 }
 
 /// Accepts only the version id that S3 gives the objects of a bucket without versioning.
@@ -55,7 +67,7 @@ impl PathLocks {
 
 pub(super) struct Session<'a> {
     pub backend: &'a Backend,
-    pub account: &'a Arc<Account>,
+    pub grant: Grant,
     pub catalog: &'a Arc<Catalog>,
     /// The catalog at the start of the request.
     pub view: View,
@@ -64,22 +76,16 @@ pub(super) struct Session<'a> {
 impl Backend {
     /// Returns the catalog of the account of `request`, without waiting for the network.
     pub(super) fn find_catalog<T>(&self, request: &S3Request<T>) -> S3Result<&Arc<Catalog>> {
-        Ok(self.services.uploads.get_catalog(&self.find_account(request)?.key.id))
-    }
-
-    fn find_account<T>(&self, request: &S3Request<T>) -> S3Result<&Arc<Account>> {
-        let access_key_id = request.credentials.as_ref().map(|credentials| &credentials.access_key);
-        let account = access_key_id.and_then(|id| self.services.accounts.find_by_access_key(id));
-        account.ok_or_else(|| s3_error!(AccessDenied))
+        Ok(self.services.uploads.get_catalog(&get_grant(request)?.key.id))
     }
 
     pub(super) async fn open_session<T>(&self, request: &S3Request<T>) -> S3Result<Session<'_>> {
-        self.check_host(request, self.open_account(self.find_account(request)?).await).await
+        self.check_host(request, self.open_account(get_grant(request)?).await).await
     }
 
     /// Does not wait for the network, during which a running completion would end.
     pub(super) async fn open_session_to_abort<T>(&self, request: &S3Request<T>) -> S3Result<Session<'_>> {
-        match self.check_host(request, self.open_local_session(self.find_account(request)?)).await {
+        match self.check_host(request, self.open_local_session(get_grant(request)?)).await {
             Ok(session) => Ok(session),
             Err(_) => self.open_session(request).await,
         }
@@ -96,21 +102,26 @@ impl Backend {
         Ok(session)
     }
 
-    pub(super) async fn open_account<'a>(&'a self, account: &'a Arc<Account>) -> Session<'a> {
-        let catalog = self.services.uploads.get_catalog(&account.key.id);
-        Session { backend: self, account, catalog, view: catalog.get_recent_view().await.with_manifest_terms() }
+    pub(super) async fn open_account(&self, grant: &Grant) -> Session<'_> {
+        let catalog = self.services.uploads.get_catalog(&grant.key.id);
+        Session {
+            backend: self,
+            grant: grant.clone(),
+            catalog,
+            view: catalog.get_recent_view().await.with_manifest_terms(),
+        }
     }
 
     /// Opens the last known state of the catalog, without waiting for the network.
-    pub(super) fn open_local_session<'a>(&'a self, account: &'a Arc<Account>) -> Session<'a> {
-        let catalog = self.services.uploads.get_catalog(&account.key.id);
-        Session { backend: self, account, catalog, view: catalog.get_local_view() }
+    pub(super) fn open_local_session(&self, grant: &Grant) -> Session<'_> {
+        let catalog = self.services.uploads.get_catalog(&grant.key.id);
+        Session { backend: self, grant: grant.clone(), catalog, view: catalog.get_local_view() }
     }
 
     /// Like [`Backend::open_bucket`], for a request that reads nothing else from the session's view. If the last
     /// known state has the bucket, it does not wait for the network.
     pub(super) async fn open_bucket_to_write<T>(&self, request: &S3Request<T>, bucket: &str) -> S3Result<Session<'_>> {
-        let mut session = self.open_local_session(self.find_account(request)?);
+        let mut session = self.open_local_session(get_grant(request)?);
         if session.check_bucket(bucket).await.and_then(|()| session.check_view()).is_err() {
             session.view = Box::pin(session.catalog.fetch_view()).await.map_err(to_s3_error)?.with_manifest_terms();
         }
@@ -127,7 +138,7 @@ impl Backend {
 
 impl Session<'_> {
     pub fn account_id(&self) -> AccountId {
-        self.account.key.id
+        self.grant.key.id
     }
 
     pub fn build_owner(&self) -> Owner {
@@ -140,13 +151,7 @@ impl Session<'_> {
     }
 
     pub async fn has_objects(&self, bucket: &str) -> bool {
-        let mut entries = self.view.list_entries(&build_path(bucket, ""));
-        while let Some(entry) = entries.read_entry().await {
-            if is_live(&entry) {
-                return true;
-            }
-        }
-        false
+        has_objects(&self.view, bucket).await
     }
 
     /// A bucket exists if it was created, or if any interface has stored a path in it.
@@ -166,7 +171,7 @@ impl Session<'_> {
     /// Like [`Session::check_bucket`], in a recent view. It waits out an outage of the network.
     pub async fn check_current_bucket(&self, bucket: &str) -> S3Result {
         loop {
-            let session = self.backend.open_account(self.account).await;
+            let session = self.backend.open_account(&self.grant).await;
             if !matches!(session.view.check_runs_readable(), Err(ClientError::Unavailable(_))) {
                 return session.check_bucket(bucket).await;
             }
@@ -191,7 +196,13 @@ impl Session<'_> {
 
     /// Returns once the network has `write`. The result is `false` if its guard has failed.
     pub async fn apply_write(&self, write: Write) -> S3Result<bool> {
-        Box::pin(self.catalog.apply_write(&self.catalog.begin_write(write), None)).await.map_err(to_s3_error)
+        self.apply_pending_write(&self.catalog.begin_write(write), None).await
+    }
+
+    /// Does [`Catalog::apply_write`] at the expense of the token's budget.
+    pub async fn apply_pending_write(&self, write: &PendingWrite, deal: Option<DealEntry>) -> S3Result<bool> {
+        let price = self.catalog.quote_pending_write(write, false).map_err(to_s3_error)?;
+        self.grant.pay_for(price, Box::pin(self.catalog.apply_write(write, deal))).await.map_err(to_s3_error)
     }
 
     /// Begins `write` if `check_entry` accepts the object at `path`, after the gateway's earlier writes to it have ended.

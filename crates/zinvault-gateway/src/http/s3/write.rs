@@ -17,6 +17,7 @@ use super::{Backend, to_s3_error};
 use crate::accounts::QUOTE_TIMEOUT;
 use crate::http::body::receive_upload;
 use crate::http::recheck::find_current_entry;
+use crate::tokens::Scope;
 use crate::uploads::{Commitment, Listing, ReceivedUpload};
 
 /// A write whose conditions held when it started.
@@ -97,7 +98,7 @@ impl<'a> Session<'a> {
     ) -> S3Result {
         loop {
             let pending = self.guard_write(path, condition, write.clone(), false).await?;
-            if self.catalog.apply_write(&pending, deal).await.map_err(to_s3_error)? {
+            if self.apply_pending_write(&pending, deal).await? {
                 return Ok(());
             }
         }
@@ -115,8 +116,9 @@ impl<'a> Session<'a> {
         &self,
         ObjectWrite { path, condition, mut pending, _claim }: ObjectWrite<'_>,
         received: ReceivedUpload,
-        attributes: Attributes,
+        mut attributes: Attributes,
     ) -> S3Result<Entry> {
+        self.grant.label_attributes(&mut attributes);
         if !condition.is_empty()
             && let Some(entry) = Box::pin(find_current_entry(self.catalog, &path, QUOTE_TIMEOUT)).await
         {
@@ -125,7 +127,7 @@ impl<'a> Session<'a> {
         pending.set_attributes(attributes.clone());
         let (listing, listing_receiver) = Listing::new(self.catalog.clone(), pending, Commitment::WhileAwaited);
         let upload =
-            self.backend.services.uploads.submit_upload(self.account, received, listing, std::time::Duration::MAX);
+            self.backend.services.uploads.submit_upload(&self.grant, received, listing, std::time::Duration::MAX);
         let upload = upload.await.map_err(to_s3_error)?.upload;
         let is_applied = listing_receiver.await.unwrap_or(Ok(false)).map_err(to_s3_error)?;
         let deal = *upload.result.wait().await.as_ref().map_err(|error| to_s3_error(error.clone()))?.entry();
@@ -167,6 +169,7 @@ impl<'a> Session<'a> {
     /// Finds the object to copy, and evaluates the conditions on it in `headers`.
     pub async fn get_copy_source(&self, headers: &HeaderMap) -> S3Result<Entry> {
         let (bucket, key, version_id) = parse_copy_source(headers)?;
+        self.grant.get_caller().authorize_path(Scope::Read, &build_path(&bucket, &key)).map_err(to_s3_error)?;
         let entry = self.get_entry(&bucket, &key, version_id.as_deref()).await?;
         let is_modified = evaluate_read_conditions(headers, "x-amz-copy-source-", &entry)?;
         is_modified.then_some(entry).ok_or_else(|| s3_error!(PreconditionFailed))
@@ -177,7 +180,7 @@ impl<'a> Session<'a> {
         let (input, headers) = (&request.input, &request.headers);
         let source = self.get_copy_source(headers).await?;
         let stored_headers = &source.attributes.headers;
-        let attributes = match input.metadata_directive.as_ref().map_or(MetadataDirective::COPY, |it| it.as_str()) {
+        let mut attributes = match input.metadata_directive.as_ref().map_or(MetadataDirective::COPY, |it| it.as_str()) {
             MetadataDirective::COPY if path != source.path => {
                 Attributes { origin: Origin::Upload, ..source.attributes.clone() }
             }
@@ -192,6 +195,7 @@ impl<'a> Session<'a> {
             }
             other => return Err(s3_error!(InvalidArgument, "unknown metadata directive {other:?}")),
         };
+        self.grant.label_attributes(&mut attributes);
         if let Some(algorithm) = input.checksum_algorithm.as_ref().map(|algorithm| algorithm.as_str().to_lowercase())
             && !stored_headers.contains_key(&format!("{CHECKSUM_PREFIX}{algorithm}"))
         {
@@ -202,7 +206,7 @@ impl<'a> Session<'a> {
         if check_condition(&condition, self.view.find_entry(&path).await.filter(is_live).as_ref()).is_err() {
             Box::pin(self.guard_path(&path, |entry| check_condition(&condition, entry))).await?;
         }
-        let expiry = self.backend.services.renewal.ensure_most_of_term(self.account_id(), &source).await;
+        let expiry = self.backend.services.renewal.ensure_most_of_term(&self.grant, &source).await;
         let source = Entry { expires_at_ms: Some(expiry.map_err(to_s3_error)?), ..source };
         let (entry, mut change) = (Entry { path, attributes, ..source }, Change::default());
         change.set_entry(&entry);
@@ -224,7 +228,7 @@ impl<'a> Session<'a> {
             check_condition(condition, old_entry.as_ref())?;
             let write = Write { guard: Some(guard), ..change.into() };
             let pending = self.catalog.begin_write_as(write_id, write);
-            if self.catalog.apply_write(&pending, None).await.map_err(to_s3_error)? {
+            if self.apply_pending_write(&pending, None).await? {
                 return Ok(entry);
             }
         }
@@ -246,7 +250,7 @@ impl<'a> Session<'a> {
             let (entry, change) = self.build_copy(&request, path).await?;
             if let Some(mut pending) = reserved {
                 pending.replace_naming(change);
-                Box::pin(self.catalog.apply_write(&pending, None)).await.map_err(to_s3_error)?;
+                self.apply_pending_write(&pending, None).await?;
             } else {
                 Box::pin(self.write_object(&entry.path, &condition, change.into(), None)).await?;
             }

@@ -128,7 +128,7 @@ async fn print_versions(view: &View, path: &[u8], output: Output) -> Result<bool
         let (is_renewed, mut versions) = (rules.is_renewed(&file), std::mem::take(&mut file.history));
         versions.append(&mut file.rejected_versions);
         if versions.is_empty() && file.get_latest_deal().is_some() {
-            versions.push(PathVersion { path: Vec::new(), modified_at_ms: 0 });
+            versions.push(PathVersion { path: Vec::new(), modified_at_ms: 0, token: None });
         }
         file.versions.clear();
         versions.retain(|version| is_at_or_below(&version.path, path));
@@ -142,9 +142,10 @@ async fn print_versions(view: &View, path: &[u8], output: Output) -> Result<bool
     for (version, is_renewed, file) in &rows {
         let (modified_at, path) = (get_real_time(version.modified_at_ms).map(format_timestamp), to_path(&version.path));
         let time = modified_at.as_deref().unwrap_or("-");
+        let author = version.token.as_ref().map_or(String::new(), |token| format!("  (by {})", token.escape_debug()));
         let Some(file) = file else {
-            let fields = json!({"modified_at": modified_at, "current": false, "deleted": true});
-            let text = format!("{:64} {:>12}  {time:24}  deleted  {}", "-", "-", format_path(path));
+            let fields = json!({"modified_at": modified_at, "current": false, "deleted": true, "token": version.token});
+            let text = format!("{:64} {:>12}  {time:24}  deleted  {}{author}", "-", "-", format_path(path));
             output.print_result(&merge_fields(describe_path(path), fields), text)?;
             continue;
         };
@@ -163,11 +164,12 @@ async fn print_versions(view: &View, path: &[u8], output: Output) -> Result<bool
             "expires_at": file.get_latest_deal().map(|deal| format_timestamp(deal.expires_at_ms)),
             "current": is_current,
             "renew": is_renewed,
+            "token": version.token,
             "deals": Vec::from_iter(deals),
         });
         let state = if is_current { "current" } else { "earlier" };
         let remark = if *is_renewed { "" } else { "  (not renewed)" };
-        let text = format!("{file_id} {size:>12}  {time:24}  {state}  {}{remark}", format_path(path));
+        let text = format!("{file_id} {size:>12}  {time:24}  {state}  {}{author}{remark}", format_path(path));
         output.print_result(&merge_fields(describe_path(path), fields), text)?;
     }
     Ok(!rows.is_empty())

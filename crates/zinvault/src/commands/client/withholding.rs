@@ -1,7 +1,6 @@
 //! `zinvault withhold` and `zinvault reinstate`.
 
 use anyhow::Result;
-use serde::Serialize;
 use zinvault_client::{AccountKey, Client, OrderDocument};
 use zinvault_ledger::ids::FileId;
 use zinvault_ledger::withholding::OrderKind;
@@ -34,14 +33,6 @@ pub struct Arguments {
     config: ConfigArguments,
 }
 
-#[derive(Serialize)]
-struct OrderResult {
-    #[serde(flatten)]
-    order: OrderDocument,
-    /// Whether anybody may read the file now. `None` if too few operators answer.
-    is_public: Option<bool>,
-}
-
 pub async fn issue_order(kind: OrderKind, Arguments { order, config }: Arguments, output: Output) -> Result<()> {
     order.check_reason(kind)?;
     let operation = config.run_with_client(async |client, config| {
@@ -54,12 +45,8 @@ pub async fn issue_order(kind: OrderKind, Arguments { order, config }: Arguments
 
 /// Prints a final order, and warns if other deals or orders defeat its purpose.
 pub async fn print_order(client: &Client, order: OrderDocument, output: Output) -> Result<()> {
-    let file_id = order.order.file_id;
-    let is_public = match client.check_read_access(file_id, None).await {
-        Ok(()) => Some(true),
-        Err(error) => error.is_withheld().then_some(false),
-    };
-    let effect = match (order.order.kind, is_public) {
+    let result = client.describe_order_effect(order).await;
+    let effect = match (result.order.order.kind, result.is_public) {
         (OrderKind::Withhold, Some(false)) => "Only the accounts that stored it can read it.",
         (OrderKind::Withhold, Some(true)) => {
             "IT IS STILL PUBLIC, because another account has stored the same bytes. The treasury can withhold all copies."
@@ -68,6 +55,6 @@ pub async fn print_order(client: &Client, order: OrderDocument, output: Output) 
         (OrderKind::Reinstate, Some(false)) => "Another order still withholds it; `zinvault history` shows which.",
         (_, None) => "Too few operators answer to show whether other deals or orders apply to it.",
     };
-    let text = format!("File {file_id} is {order}\n{effect}");
-    output.print_result(&OrderResult { order, is_public }, text)
+    let text = format!("File {} is {}\n{effect}", result.order.order.file_id, result.order);
+    output.print_result(&result, text)
 }

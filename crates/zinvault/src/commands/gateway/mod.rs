@@ -1,8 +1,10 @@
 //! `zinvault gateway`.
 
+mod token;
+
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use zinvault_client::config::GatewayConfig;
 use zinvault_gateway::Gateway;
 
@@ -10,21 +12,35 @@ use crate::output::Output;
 use crate::process::{listen_for_shutdown, run_async};
 
 #[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
 pub struct Arguments {
+    #[command(subcommand)]
+    command: Option<Command>,
     /// The gateway's TOML configuration file.
-    #[arg(long, value_name = "FILE")]
-    config: PathBuf,
+    #[arg(long, value_name = "FILE", required = true)]
+    config: Option<PathBuf>,
     /// Check the configuration and the files that it names, and exit. The gateway may be running.
     #[arg(long)]
     check: bool,
 }
 
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Manage tokens with limited rights. The gateway may be running.
+    #[command(subcommand)]
+    Token(token::Command),
+}
+
 /// Serves until SIGINT or SIGTERM.
 pub fn run(arguments: Arguments, output: Output) -> Result<()> {
-    let config = GatewayConfig::read_file(&arguments.config)?;
+    if let Some(Command::Token(command)) = arguments.command {
+        return command.run(output);
+    }
+    let config_path = arguments.config.context("--config FILE is required")?;
+    let config = GatewayConfig::read_file(&config_path)?;
     if arguments.check {
         Gateway::check_config(&config)?;
-        return output.print_valid_config(&arguments.config);
+        return output.print_valid_config(&config_path);
     }
     run_async(async {
         let shutdown = listen_for_shutdown()?;
