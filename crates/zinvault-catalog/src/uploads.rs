@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::path::PathBuf;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 
 use async_trait::async_trait;
@@ -13,7 +14,7 @@ use zinvault_client::{AccountKey, Client, ClientError, DealHistory, PastDeals, U
 use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::{AccountId, Credits, FileId};
 
-use super::store::NetworkStore;
+use super::store::{NetworkStore, SavedEntry};
 use super::{Catalog, ListedFile, LogEntry, Naming, PendingWrite};
 
 struct OpenCatalog {
@@ -229,6 +230,10 @@ impl Catalog {
         if self.is_attached(write, receipt) {
             let attempt = LogEntry { deal: Some(*deal), ..self.get_first_attempt(write).await };
             return self.finish_write(write, attempt, receipt.into()).await;
+        }
+        if write.is_resumed {
+            // The deal may have the entry of the first process. A view from before its block would pay for a second.
+            self.min_height.fetch_max(SavedEntry::from(receipt).log_height, Ordering::Relaxed);
         }
         if Box::pin(self.is_listed(write, deal)).await {
             write.mark_settled();

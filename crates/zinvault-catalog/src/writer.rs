@@ -3,7 +3,7 @@
 //! `tests/write_model` checks these rules, and journal/catalog-as-log-replay.md has the counterexample for each.
 
 use std::collections::HashSet;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -43,6 +43,8 @@ pub struct PendingWrite {
     pub(crate) is_resumed: bool,
     /// The hash of the entry that was sent last, while it may be on its way to the log.
     sent_entry_id: Mutex<Option<FileId>>,
+    /// What its saved attempts have cost, except one that is attached to a file's deal.
+    pub standalone_price: Arc<AtomicU64>,
     may_retry: AtomicBool,
     refused_keys: OnceLock<HashSet<KeyHash>>,
     /// Its keys, and its counter in [`Session::pending_writes`].
@@ -220,6 +222,7 @@ impl Catalog {
             legacy_write: None,
             is_resumed: false,
             sent_entry_id: Mutex::default(),
+            standalone_price: Arc::default(),
             may_retry: true.into(),
             refused_keys: OnceLock::new(),
             registration: (keys, own_id.counter),
@@ -340,8 +343,11 @@ impl Catalog {
             Some((entry, file)) => (self.start_entry(write, &entry)?, Some(file)),
             None => (self.start_entry(write, attempt)?, None),
         };
+        let price = self.store.compute_entry_price(entry.len() as u64, listing_file.is_some())
+            + listing_file.as_ref().map_or(0, |file| self.store.compute_price(file.len() as u64));
         let saving = self.store.write_entry(&self.account, entry, listing_file.clone());
         let saved = self.compaction.watch_write(saving).await.inspect_err(|_| write.mark_settled())?;
+        write.standalone_price.fetch_add(price, Ordering::Relaxed);
         if let Some(file) = listing_file {
             self.reader.cache_file(blake3::hash(&file).into(), file).await;
         }

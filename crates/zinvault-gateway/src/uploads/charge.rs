@@ -1,13 +1,17 @@
 //! Applies a token's limits to an upload, and charges the token's budget with what the account has paid for it.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
 use zinvault_client::receipt::Receipt;
 use zinvault_client::wire::WireError;
 use zinvault_client::{Client, FileDigest, UploadRequest};
+use zinvault_ledger::ids::Credits;
 
 use super::Listing;
 use crate::accounts::QUOTE_TIMEOUT;
 use crate::authorization::Grant;
-use crate::tokens::budget::PendingSync;
+use crate::tokens::budget::{BudgetReservation, PendingSync};
 
 impl Listing {
     /// Checks the write's path, and names the token in its version.
@@ -42,25 +46,44 @@ impl Listing {
         Ok(())
     }
 
-    /// Ends the reservation. A failed upload has no `receipt`, and one that has joined another has no `request`.
-    pub(super) fn settle_budget(
+    /// Takes the reservation once the file has its result. A failed upload has no `receipt`, and one that has joined
+    /// another has no `request`.
+    pub(super) fn take_charge(
         &mut self,
         client: &Client,
         receipt: Option<&Receipt>,
         request: Option<&UploadRequest>,
-    ) -> Option<PendingSync> {
+    ) -> Option<Charge> {
         let budget = self.budget.take()?;
-        let Some(receipt) = receipt else { return Some(budget.settle_price(0)) };
         // An interrupted upload finds its own deal by look-up, and then only the deal's time shows who has made it.
         let is_interrupted = request.is_some_and(|request| request.is_resumed || self.abandoned_write.is_some());
         let min_time_ms = budget.get_time_ms().saturating_sub(client.network().time_unit().as_millis() as u64);
-        let is_new_deal = self.catalog.is_attached(&self.write, receipt)
-            || is_interrupted && receipt.entry().recorded_at_ms >= min_time_ms;
-        let name_price = self.catalog.quote_pending_write(&self.write, is_new_deal).unwrap_or(0);
-        Some(budget.settle_price(match is_new_deal {
-            true => receipt.entry().price.saturating_add(name_price),
-            false if self.has_path() => name_price,
-            false => 0,
-        }))
+        let new_receipt = receipt.filter(|receipt| {
+            self.catalog.is_attached(&self.write, receipt)
+                || is_interrupted && receipt.entry().recorded_at_ms >= min_time_ms
+        });
+        let name_price = self.catalog.quote_pending_write(&self.write, new_receipt.is_some()).unwrap_or(0);
+        let (deal_price, min_standalone_price) = match new_receipt {
+            Some(receipt) => (receipt.entry().price.saturating_add(name_price), 0),
+            None => (0, if receipt.is_some() && self.has_path() { name_price } else { 0 }),
+        };
+        Some(Charge { budget, deal_price, min_standalone_price, standalone_price: self.write.standalone_price.clone() })
+    }
+}
+
+/// The price of an upload whose name may still need entries of its own.
+pub(super) struct Charge {
+    budget: BudgetReservation,
+    deal_price: Credits,
+    /// An earlier process may have paid for the name.
+    min_standalone_price: Credits,
+    standalone_price: Arc<AtomicU64>,
+}
+
+impl Charge {
+    /// Call it once the name has its result.
+    pub fn settle_budget(self) -> PendingSync {
+        let standalone_price = self.standalone_price.load(Ordering::Relaxed).max(self.min_standalone_price);
+        self.budget.settle_price(self.deal_price.saturating_add(standalone_price))
     }
 }

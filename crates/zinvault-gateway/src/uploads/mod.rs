@@ -24,6 +24,7 @@ use zinvault_client::wire::{ErrorCode, WireError};
 use zinvault_client::{AccountKey, Client, EarlyLookup, FileDigest, FlowId, ReadCache, StageTimer, UploadRequest};
 use zinvault_ledger::ids::{AccountId, FileId};
 
+use charge::Charge;
 pub(crate) use listing::{Commitment, Listing, ListingReceiver, build_write};
 use names::{ListedNames, PendingName, PendingNames};
 pub(crate) use names::{NameId, build_concurrent_write_error, build_name_taken_error};
@@ -366,21 +367,23 @@ impl Uploads {
                 .cache_upload(request, pin!(task.listing.upload_file(&self.client, request)))
                 .await
                 .map_err(WireError::from);
-            settlement = task.listing.settle_budget(&self.client, result.as_ref().ok(), Some(request));
+            let charge = task.listing.take_charge(&self.client, result.as_ref().ok(), Some(request));
             match &result {
                 Ok(receipt) => {
                     Box::pin(self.finish_listing(task.listing, &task.upload, receipt, task.name.as_ref())).await
                 }
                 Err(error) => Box::pin(self.record_failure(task.upload.file_id, task.upload.account_id, error)).await,
             }
+            settlement = charge.map(Charge::settle_budget);
             drop(task.pending_slot);
             self.registry.lock().finish_upload(task.upload.clone(), result);
         } else {
             let receipt = task.upload.result.wait().await.as_ref().ok();
-            settlement = task.listing.settle_budget(&self.client, receipt, None);
+            let charge = task.listing.take_charge(&self.client, receipt, None);
             if let Some(receipt) = receipt {
                 Box::pin(self.finish_listing(task.listing, &task.upload, receipt, task.name.as_ref())).await;
             }
+            settlement = charge.map(Charge::settle_budget);
         }
         if let Some(settlement) = settlement {
             let _ = settlement.wait_until_durable().await;
