@@ -176,6 +176,7 @@ define_layouts! {
             moves: Default::default(),
             challenge_seed: None,
             mean_block_interval_us: 0,
+            ticket_schedule: Default::default(),
         }
         version4 adds { expiry_lag_ms }
         version5 adds {
@@ -183,7 +184,7 @@ define_layouts! {
             deferred_work,
             moves,
             queue_growth,
-            challenge_seed, mean_block_interval_us,
+            challenge_seed, mean_block_interval_us, ticket_schedule,
         } within { forming_groups }
     }
 
@@ -406,6 +407,7 @@ define_unchanged! {
     crate::renewal_quota::RenewalQuota,
     crate::state::DeferredWork,
     crate::pace::LinkDelays,
+    crate::ticket_schedule::TicketSchedule,
     crate::upload_order::QueueGrowth,
     crate::parity::FormingGroups,
     crate::parity::VolumeParity,

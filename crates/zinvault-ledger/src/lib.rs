@@ -46,6 +46,7 @@ pub mod state;
 pub mod storage_estimate;
 #[cfg(feature = "test-utils")]
 pub mod test_utils;
+mod ticket_schedule;
 pub mod transition;
 pub mod upload_order;
 pub mod version;

@@ -11,7 +11,8 @@ use crate::header::{WitnessProof, WitnessSubject};
 use crate::ids::{Height, NetworkId, OperatorId, VolumeId};
 use crate::random::{RandomStream, read_u64};
 use crate::state::State;
-use crate::volume::{Append, Volume};
+use crate::ticket_schedule::TicketAppend;
+use crate::volume::Volume;
 use crate::voters::{Voter, VoterSet};
 
 /// The fractional bits of a logarithm.
@@ -57,15 +58,23 @@ impl State {
     /// Lists the operator's tickets for the tip's child: the chunks of its volumes' newest deals, then its refresh window
     /// or, without one, a chunk of the founding file.
     pub fn list_ticket_ranges(&self, operator_id: &OperatorId) -> Vec<TicketRange> {
+        let mut ranges = self.list_scheduled_ranges(operator_id);
+        if self.rules().derives_challenge_from_ticket {
+            ranges.retain(|range| range.kind != TicketKind::Upload || self.awaits_first_sealing(operator_id, range));
+        }
+        ranges
+    }
+
+    /// Lists the tickets that count for the operator's difficulty. Those that the tip's records have voided are among them.
+    fn list_scheduled_ranges(&self, operator_id: &OperatorId) -> Vec<TicketRange> {
         let mut ranges = Vec::new();
         let mut remaining_count = self.parameters().upload_ticket_limit;
-        for volume in self.list_unsealed_volumes(operator_id) {
-            if let Some(append) = self.find_ticket_append(volume, operator_id).filter(|_| remaining_count > 0) {
-                let prefix = self.get_upload_target(volume);
-                let ticket_count = remaining_count.min(prefix.chunk_count - append.first_chunk);
+        for TicketAppend { volume_id, first_chunk, prefix, .. } in self.list_ticket_appends(operator_id) {
+            if remaining_count > 0 {
+                let ticket_count = remaining_count.min(prefix.chunk_count - first_chunk);
                 remaining_count -= ticket_count;
-                let positions = append.first_chunk..append.first_chunk + ticket_count;
-                ranges.push(TicketRange { kind: TicketKind::Upload, volume_id: volume.id, prefix, positions });
+                let positions = first_chunk..first_chunk + ticket_count;
+                ranges.push(TicketRange { kind: TicketKind::Upload, volume_id, prefix, positions });
             }
         }
         if let Some(job) = self.get_operator(operator_id).and_then(|operator| operator.refresh) {
@@ -77,17 +86,13 @@ impl State {
         ranges
     }
 
-    /// Finds the deals whose first sealing gives the operator tickets for the tip's child.
-    ///
-    /// A producer that colludes with its witness knows the next challenge while it chooses its deals, and could record
-    /// a file that wins. So where that challenge does not depend on the tip's deals, they are the parent's.
-    fn find_ticket_append<'a>(&self, volume: &'a Volume, operator_id: &OperatorId) -> Option<&'a Append> {
-        let is_delayed = self.rules().derives_challenge_from_ticket;
-        let holder = volume.holders().iter().find(|holder| holder.operator_id == *operator_id)?;
-        // Founding copies yield tickets as refresh work only.
-        let height = self.height().checked_sub(is_delayed.into()).filter(|&height| height > 0)?;
-        let append = volume.appends.iter().find(|append| append.height == height)?;
-        (!is_delayed || holder.version.sealed_chunk_count <= append.first_chunk).then_some(append)
+    /// Returns whether the deals of `range` are still in their volume, and no record of the holder covers any of them.
+    fn awaits_first_sealing(&self, operator_id: &OperatorId, range: &TicketRange) -> bool {
+        self.list_unsealed_volumes(operator_id).filter(|volume| volume.id == range.volume_id).any(|volume| {
+            let holder = volume.holders().iter().find(|holder| holder.operator_id == *operator_id);
+            volume.has_prefix(&range.prefix)
+                && holder.is_some_and(|holder| holder.version.sealed_chunk_count <= range.positions.start)
+        })
     }
 
     /// Returns the part of `volume` that its holders seal at this tip. It lacks the deals that yield tickets later.
@@ -116,7 +121,7 @@ impl State {
         let (_, voter) = voters.find_voter(operator_id)?;
         let ticket_count = match is_fallback {
             true => 1,
-            false => self.list_ticket_ranges(operator_id).iter().map(TicketRange::ticket_count).sum(),
+            false => self.list_scheduled_ranges(operator_id).iter().map(TicketRange::ticket_count).sum(),
         };
         let (variate, total_weight) =
             (compute_exponential_variate(&ticket.compute_ticket()), voters.compute_total_weight());

@@ -122,8 +122,8 @@ impl RefreshJob {
         start..chunk_count.min(start + length)
     }
 
-    /// Returns whether the windows below the tip of `state` have covered the volume and `end_tick` is reached. The next
-    /// job then starts, and the holder records the finished copy.
+    /// Returns whether the windows below the tip of `state` have covered the volume and `end_tick` is reached. The holder
+    /// then records the finished copy. The next job starts at once, or from version 5 one block later.
     pub fn is_finished(&self, state: &State) -> bool {
         let is_covered = state.globals.clock.refresh_offsets.start >= self.start_offset + self.prefix.chunk_count;
         state.tick() >= self.end_tick && (is_covered || state.protocol_version() == 1)

@@ -133,6 +133,8 @@ pub(crate) struct Globals {
     /// The moving average of the time between blocks while there is work, or zero before the first such block.
     #[borsh(skip)]
     pub(crate) mean_block_interval_us: u64,
+    #[borsh(skip)]
+    pub(crate) ticket_schedule: crate::ticket_schedule::TicketSchedule,
 }
 
 /// The ledger after the block `tip_hash`.

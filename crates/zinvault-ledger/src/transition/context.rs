@@ -80,6 +80,7 @@ impl<'a> Transition<'a> {
             transition.pay_producer(&header.producer_id);
         }
         transition.state.advance_clock(header);
+        transition.state.advance_ticket_schedule();
         if parent.get_operator(&header.producer_id).is_some() {
             transition.record_activity(&header.producer_id);
         }
@@ -130,6 +131,7 @@ impl<'a> Transition<'a> {
         }
         self.expire_challenges();
         self.state.update_pace();
+        self.state.schedule_upload_tickets(self.appended.keys().copied());
         self.state.globals.challenge_seed = ticket.compute_challenge_seed(&header);
         self.advance_proposals();
 

@@ -17,7 +17,7 @@ impl Transition<'_> {
         for operator_id in operator_ids {
             let job = self.choose_refresh_job(self.get_operator(&operator_id));
             if job != self.get_operator(&operator_id).refresh {
-                self.get_operator_mut(&operator_id).refresh = job;
+                self.state.schedule_refresh_job(operator_id, job);
             }
         }
     }

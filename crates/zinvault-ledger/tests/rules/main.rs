@@ -30,6 +30,7 @@ mod standby_collusion;
 mod standbys;
 mod storage_estimate;
 mod support;
+mod ticket_schedule;
 mod transfers;
 mod upload_order;
 mod withholding;

@@ -1,7 +1,6 @@
 //! The timeouts follow the voters' reports of their link delays.
 
 use zinvault_ledger::batch::VerifiedBatch;
-use zinvault_ledger::block::TicketKind;
 use zinvault_ledger::error::{BatchError, BlockError};
 use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::records::OperatorAction;
@@ -144,24 +143,4 @@ fn only_a_block_with_batches_skips_the_idle_delay() {
     assert_eq!(verify(due_ms, vec![sign_report(&chain, 0, 1)]), Ok(()));
     assert!(matches!(verify(due_ms - 1, vec![sign_report(&chain, 0, 1)]), Err(BlockError::Early { .. })));
     assert!(matches!(verify(template.timestamp_ms - 1, Vec::new()), Err(BlockError::Early { .. })));
-}
-
-#[test]
-fn neither_the_deals_nor_the_timestamp_of_a_block_change_the_tickets_for_its_child() {
-    let mut chain = TestChain::new(Parameters { seal_rounds: 1, ..Parameters::production() }, 7, 1);
-    let volume_id = chain.find_writable_volume().unwrap();
-    let [first, second, third] =
-        [1, 2, 3].map(|byte| chain.build_upload(derive_account_id(0), volume_id, &[byte; 400_000]));
-    chain.run_block(vec![first]);
-    chain.run_until(|state| state.list_operators().any(|operator| operator.refresh.is_some()));
-    let holder_id = chain.state.get_volume(volume_id).unwrap().holder_ids()[0];
-    chain.produce_block(vec![second]);
-    let template = chain.run_lottery();
-    let list_ranges = |delay_ms, batches| {
-        let variant = BlockTemplate { timestamp_ms: template.timestamp_ms + delay_ms, ..template.clone() };
-        chain.build_block(variant, batches).applied.state.list_ticket_ranges(&holder_id)
-    };
-    let ranges = list_ranges(0, Vec::new());
-    assert_eq!(Vec::from_iter(ranges.iter().map(|range| range.kind)), [TicketKind::Upload, TicketKind::Refresh]);
-    assert_eq!(list_ranges(2_000, vec![third]), ranges);
 }

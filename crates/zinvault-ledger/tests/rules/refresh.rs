@@ -78,10 +78,11 @@ fn outage_of_the_only_file_is_recorded_after_the_term_of_the_founding_file() {
 }
 
 #[test]
-fn founding_file_gives_no_tickets_from_the_block_that_saves_a_client_file() {
+fn founding_file_gives_no_tickets_from_the_block_after_the_one_that_saves_a_client_file() {
     let mut chain = start_chain_with(build_parameters(), 3);
     let (volume_id, [holder_id, ..]) = record_upload(&mut chain, 3_000);
     chain.run_until(|state| state.get_volume(volume_id).unwrap().saved_prefix.deal_count == 1);
+    chain.produce_block(Vec::new());
     for built in run_for_intervals(&mut chain, 100) {
         assert_eq!((built.block.ticket.kind, built.block.ticket.volume_id), (TicketKind::Refresh, volume_id));
     }
@@ -105,6 +106,7 @@ fn voter_that_has_lost_its_window_wins_late_with_the_founding_file_until_it_repo
     let replica_root = get_replica(&chain, volume_id, producer_id).version.replica_root;
     let report = chain.sign_operator_action(producer_id, OperatorAction::ReportLoss { volume_id, replica_root });
     chain.produce_block_from(template.clone(), vec![report]);
+    chain.produce_block(Vec::new());
     assert!(!chain.state.is_fallback_ticket(&producer_id, &template.ticket));
 }
 
@@ -131,6 +133,7 @@ fn refresh_windows_wrap_and_a_finished_refresh_does_not_end_the_idle() {
     let blocks = chain.run_until(|state| job.is_finished(state));
     let positions: Vec<_> = blocks.iter().flat_map(|built| job.get_window(&built.applied.state)).collect();
     assert!(positions.len() > 4 && positions.windows(2).all(|pair| pair[1] == (pair[0] + 1) % 4), "{positions:?}");
+    chain.produce_block(Vec::new());
     assert_eq!(get_operator(&chain, operator_id).refresh.unwrap().start_height, chain.state.height());
     assert!(job.renews_copy(&chain.state));
 

@@ -65,6 +65,7 @@ fn seal_job_window(sealer: &Sealer, view: &ChainView, job: &RefreshJob) -> anyho
     // A window that is not written now counts as missed, and is sealed when the job ends.
     if sealer.holder.get_free_disk_bytes() > 0
         && job.renews_copy(&view.tip.state)
+        && !job.is_finished(&view.tip.state)
         && let Err(error) =
             sealer.context.replicas.write_refresh_window(volume_id, positions.start, salt, &window.chunks)
     {

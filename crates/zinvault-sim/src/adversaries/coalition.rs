@@ -5,6 +5,7 @@ use std::sync::Arc;
 use zinvault_consensus::{ChainBlock, Message};
 use zinvault_ledger::batch::{Batch, VerifiedBatch};
 use zinvault_ledger::block::TicketKind;
+use zinvault_ledger::codec::hash_value;
 use zinvault_ledger::header::WitnessProof;
 use zinvault_ledger::ids::OperatorId;
 use zinvault_ledger::lottery::list_witnesses;
@@ -12,8 +13,8 @@ use zinvault_ledger::operator::Operator;
 use zinvault_ledger::records::{SealBatch, SealRecord, Signable};
 use zinvault_ledger::state::State;
 use zinvault_ledger::transition::{BlockTemplate, build_block};
+use zinvault_ledger::volume::Volume;
 use zinvault_ledger::voters::{VoterSet, sum_weights};
-use zinvault_seal::Hash;
 
 use crate::simulation::Actor;
 use crate::world::commit_to_ticket;
@@ -38,6 +39,28 @@ pub(super) struct Parent {
 pub(super) struct OwnBlock {
     pub message: Message,
     pub as_parent: Parent,
+}
+
+/// Builds a record of the operator's copy of all of `volume`, with a made-up root.
+pub(super) fn build_whole_record(volume: &Volume, operator_id: &OperatorId) -> Option<SealRecord> {
+    Some(SealRecord {
+        volume_id: volume.id,
+        prefix: volume.prefix,
+        sealed_chunk_count: volume.prefix.chunk_count,
+        previous_root: volume.find_replica(operator_id)?.version.replica_root,
+        replica_root: hash_value("made-up-root", &volume.prefix),
+    })
+}
+
+pub(super) fn sign_seal_records(
+    world: &World,
+    parent: &State,
+    operator_id: OperatorId,
+    records: Vec<SealRecord>,
+) -> VerifiedBatch {
+    let batch = SealBatch { operator_id, challenge: parent.latest_challenge(), records, attestations: Vec::new() };
+    let keyring = &world.nodes[world.get_operator_index(&operator_id)].keyring;
+    trust_batch(Batch::Seals(batch.sign(parent.network_id(), keyring)))
 }
 
 impl Coalition {
@@ -110,17 +133,9 @@ impl Coalition {
         let keyring = &world.nodes[world.get_operator_index(&operator_id)].keyring;
         if template.ticket.kind == TicketKind::Upload {
             let volume = parent.get_volume(template.ticket.volume_id)?;
-            let mut records = vec![SealRecord {
-                volume_id: volume.id,
-                prefix: volume.prefix,
-                sealed_chunk_count: volume.prefix.chunk_count,
-                previous_root: volume.find_replica(&operator_id)?.version.replica_root,
-                replica_root: Hash::ZERO,
-            }];
+            let mut records = vec![build_whole_record(volume, &operator_id)?];
             template.ticket = commit_to_ticket(template.ticket, &mut records)?;
-            let batch =
-                SealBatch { operator_id, challenge: parent.latest_challenge(), records, attestations: Vec::new() };
-            batches.push(trust_batch(Batch::Seals(batch.sign(parent.network_id(), keyring))));
+            batches.insert(0, sign_seal_records(world, parent, operator_id, records));
         }
         let built = build_block(parent, template, batches, keyring).ok()?;
         let (rank, witness_index) = self.find_best_witness(world, parent)?;

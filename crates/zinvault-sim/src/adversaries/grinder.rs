@@ -4,15 +4,17 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use zinvault_consensus::{Action, ChainView, Message};
+use zinvault_ledger::batch::VerifiedBatch;
 use zinvault_ledger::block::Block;
 use zinvault_ledger::header::WitnessProof;
-use zinvault_ledger::ids::Height;
+use zinvault_ledger::ids::{Height, OperatorId};
 use zinvault_ledger::lottery::{TicketDraw, list_witnesses};
 use zinvault_ledger::state::State;
 use zinvault_ledger::test_utils::GENESIS_TIMESTAMP_MS;
 use zinvault_ledger::transition::BlockTemplate;
+use zinvault_ledger::volume::Volume;
 
-use super::coalition::{Coalition, OwnBlock, Parent};
+use super::coalition::{Coalition, OwnBlock, Parent, build_whole_record, sign_seal_records};
 use crate::simulation::Actor;
 use crate::world::{NodeIndex, World};
 
@@ -51,6 +53,14 @@ enum Step {
 
 fn evaluate_template(state: &State, template: &BlockTemplate) -> TicketDraw {
     state.evaluate_ticket(&template.producer_id, &template.ticket).unwrap_or_default()
+}
+
+/// Signs records for the deals of `parent`'s tip, which an honest holder seals one block later.
+fn sign_early_seals(world: &World, parent: &State, operator_id: OperatorId) -> Option<VerifiedBatch> {
+    let has_new_deals = |volume: &&Volume| volume.appends.last().is_some_and(|it| it.height == parent.height());
+    let volumes = parent.list_unsealed_volumes(&operator_id).filter(has_new_deals);
+    let records = Vec::from_iter(volumes.filter_map(|volume| build_whole_record(volume, &operator_id)));
+    (!records.is_empty()).then(|| sign_seal_records(world, parent, operator_id, records))
 }
 
 impl Grinder {
@@ -103,14 +113,28 @@ impl Grinder {
             false => self.list_prompt_templates(world, parent),
         };
         let build_variants = |template: BlockTemplate| {
+            let redrawn = self.build_redrawing_variants(world, &parent.state, &template);
             let mut variants = (template.timestamp_ms..).map_while(move |timestamp_ms| {
                 self.coalition.build_own_block(world, &parent.state, BlockTemplate { timestamp_ms, ..template.clone() })
             });
             let first = variants.next();
             let has_next_turn = first.as_ref().is_some_and(|it| self.is_first_witness(world, &it.as_parent.state));
-            first.into_iter().chain(variants.take(if has_next_turn { VARIANT_COUNT as usize - 1 } else { 0 }))
+            let variants = variants.take(if has_next_turn { VARIANT_COUNT as usize - 1 } else { 0 });
+            // Among equal estimates the last one is chosen.
+            redrawn.into_iter().chain(first).chain(variants)
         };
         Some(self.choose_block(world, templates.into_iter().flat_map(build_variants))?.1)
+    }
+
+    /// Builds the variants of a block that keep its challenge but might change the members' tickets: one with the latest
+    /// timestamp that is not held back, which may end a refresh job, and one with each member's early seal record.
+    fn build_redrawing_variants(&self, world: &World, parent: &State, template: &BlockTemplate) -> Vec<OwnBlock> {
+        let timestamp_ms = template.timestamp_ms + parent.pace().witness_timeout_ms;
+        let late = (BlockTemplate { timestamp_ms, ..template.clone() }, Vec::new());
+        let member_ids = world.nodes[..self.coalition.member_count].iter().filter_map(|node| node.operator_id);
+        let batches = member_ids.filter_map(|member_id| sign_early_seals(world, parent, member_id));
+        let variants = batches.map(|batch| (template.clone(), vec![batch])).chain([late]);
+        variants.filter_map(|(it, batches)| self.coalition.build_own_block_with(world, parent, it, batches)).collect()
     }
 
     fn choose_honest_candidate(&self, world: &World, turn: &Turn) -> Option<OwnBlock> {
