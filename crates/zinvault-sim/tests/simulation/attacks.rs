@@ -39,7 +39,7 @@ fn grinding_fifth_of_the_weight_wins_under_a_quarter_of_the_blocks() {
 
 /// The standard error of a share falls to 0.005 only after 15,000 blocks.
 #[test]
-#[ignore = "takes minutes: cargo test --release -p zinvault-sim --test attacks -- --ignored"]
+#[ignore = "takes minutes: cargo test --release -p zinvault-sim --test simulation attacks -- --ignored"]
 fn block_share_of_a_fifth_stays_within_the_limits_of_junk_and_grinding() {
     let (nodes, blocks, max_delay_ms, uploads_per_minute) = (Some(10), Some(120), Some(200), Some(100));
     let options = ScenarioOptions { nodes, blocks, max_delay_ms, uploads_per_minute, ..ScenarioOptions::default() };
