@@ -6,6 +6,7 @@ mod group_writer;
 mod naming;
 mod output_path;
 mod path_renewal;
+mod privacy;
 mod put;
 mod put_progress;
 mod quote;
@@ -24,10 +25,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::{Semaphore, SemaphorePermit};
-use zinvault_ledger::ids::Credits;
+use zinvault_ledger::ids::{Credits, FileId};
 
-pub use download::download_file;
+pub use download::{Decryption, download_content, download_file};
 pub use expiry::{Expiries, OwnedFile};
+pub use privacy::{Privacy, hash_plaintext};
 pub use put::{FileReport, PutOptions, PutSummary, StoredFile};
 pub use put_progress::{PutCounts, PutProgress};
 pub use quote::Quote;
@@ -70,6 +72,18 @@ pub enum ArchiveError {
         "cannot tell whether other files have the name of {path:?}; try again later, or name it with --as: {cause}"
     )]
     UnverifiedName { path: PathBuf, cause: ClientError },
+    #[error(
+        "nothing was stored, since {path:?} is private and this run would store files of its tree in public; \
+         pass --encrypt, or --allow-public"
+    )]
+    PrivateTree { path: PathBuf },
+    #[error(
+        "file {file_id} is private; reading it needs the key_file of the account that stored it, or --file-key; \
+         --ciphertext writes it as it is stored"
+    )]
+    MissingFileKey { file_id: FileId },
+    #[error("file {file_id} is not private, so it has no key")]
+    PublicFile { file_id: FileId },
     #[error("the catalog does not list this run's files yet, so run the same command again: {0}")]
     Unpublished(Box<ArchiveError>),
 }

@@ -12,7 +12,7 @@ use zinvault_client::FileDigest;
 use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::FileId;
 
-use super::scan::{Root, Scan};
+use super::scan::{Root, Scan, ScannedContent};
 use super::{ArchiveError, ArchivePath, IoContext, run_blocking};
 
 /// What storing a tree under some name would do to the current entries.
@@ -101,7 +101,8 @@ async fn find_overlap(scan: &Scan, root: &Root, view: &View) -> Overlap {
         let hidden_entries = match view.find_entry(archive_path.as_bytes()).await {
             None => list_contradicted_entries(view, archive_path.as_bytes()).await,
             Some(entry) if [root.origin, Origin::Upload].contains(&entry.attributes.origin) => vec![entry],
-            Some(entry @ Entry { digest, .. }) => {
+            Some(entry) => {
+                let digest = entry.get_content_digest();
                 let is_equal =
                     move || file.size == digest.size && FileDigest::from_file(&file.path).ok() == Some(digest);
                 if run_blocking(is_equal).await {
@@ -155,9 +156,9 @@ fn is_foreign(entry: &Entry, root: &Root) -> bool {
     root.claim.is_some() && matches!(entry.attributes.origin, origin @ Origin::LocalPath(_) if origin != root.origin)
 }
 
-/// Returns whether listing `file_id` of `root` in place of `entry` would hide a file of another local path.
-pub(super) fn is_name_taken(entry: &Entry, file_id: FileId, root: &Root) -> bool {
-    entry.digest.file_id != file_id && is_foreign(entry, root)
+/// Returns whether listing the local file with the hash `content_id` in place of `entry` would hide one of another path.
+pub(super) fn is_name_taken(entry: &Entry, content_id: FileId, root: &Root) -> bool {
+    entry.get_content_digest().file_id != content_id && is_foreign(entry, root)
 }
 
 /// Returns whether the directory `root` has no mark yet, and no entry that an earlier release may have named otherwise.
@@ -182,11 +183,19 @@ fn is_from_subtree(entry: &Entry, root: &Root) -> bool {
 }
 
 /// An equal file of another local path keeps its origin. Otherwise the next version from `root` would replace it.
-fn build_naming(path: Option<&ArchivePath>, old_entry: Option<&Entry>, file_id: FileId, root: &Root) -> Naming {
+fn build_naming(
+    path: Option<&ArchivePath>,
+    old_entry: Option<&Entry>,
+    file_id: FileId,
+    plaintext: Option<&FileDigest>,
+    root: &Root,
+) -> Naming {
     let is_shared = |entry: &&Entry| entry.digest.file_id == file_id && is_foreign(entry, root);
     let shared_entry = old_entry.filter(is_shared).filter(|entry| !is_from_subtree(entry, root));
     let equal_entry = old_entry.filter(|entry| entry.digest.file_id == file_id);
-    let attributes = shared_entry.map_or_else(|| build_attributes(root, equal_entry), |entry| entry.attributes.clone());
+    let mut attributes =
+        shared_entry.map_or_else(|| build_attributes(root, equal_entry), |entry| entry.attributes.clone());
+    attributes.set_plaintext(plaintext);
     Naming { path: path.map(|path| path.as_bytes().into()), attributes }
 }
 
@@ -243,6 +252,7 @@ fn is_from_earlier_shape(entry: &Entry, path: &[u8], root: &Root, is_ambiguous: 
 pub(super) async fn describe_local_file(
     view: &View,
     deal: &DealEntry,
+    plaintext: Option<&FileDigest>,
     path: Option<&ArchivePath>,
     root: &Root,
 ) -> Change {
@@ -255,19 +265,22 @@ pub(super) async fn describe_local_file(
         }
         old_entry = view.find_entry(path).await;
     }
-    change.append(view.describe_upload(deal, build_naming(path, old_entry.as_ref(), deal.file_id, root)).await);
+    change.append(
+        view.describe_upload(deal, build_naming(path, old_entry.as_ref(), deal.file_id, plaintext, root)).await,
+    );
     change
 }
 
-/// Builds the write that lists `file_id` at `path`, which has `old_entry` in `view`.
+/// Builds the write that lists `content` at `path`, which has `old_entry` in `view`.
 pub(super) fn build_local_write(
     view: &View,
     path: Option<&ArchivePath>,
     old_entry: Option<&Entry>,
-    file_id: FileId,
+    content: &ScannedContent,
     root: &Root,
 ) -> Write {
-    Write { guard: path.map(|_| view.get_guard()), ..build_naming(path, old_entry, file_id, root).into() }
+    let naming = build_naming(path, old_entry, content.digest.file_id, content.plaintext.as_deref(), root);
+    Write { guard: path.map(|_| view.get_guard()), ..naming.into() }
 }
 
 #[cfg(test)]
@@ -295,8 +308,13 @@ mod tests {
     async fn list_file(catalog: &Catalog, local_path: &Path, root_name: &str, path: &str) {
         let root = build_root(local_path, ArchivePath::new(root_name.into()).ok()).unwrap();
         let (view, path) = (catalog.fetch_view().await.unwrap(), ArchivePath::new(path.into()).unwrap());
-        let files =
-            [SavedFile { deal: MemoryStore::build_deal(1), path: Some(path), root: root.into(), expired_deal: None }];
+        let files = [SavedFile {
+            deal: MemoryStore::build_deal(1),
+            path: Some(path),
+            root: root.into(),
+            plaintext: None,
+            expired_deal: None,
+        }];
         write_change(catalog, describe_files(&view, &files, true).await).await;
     }
 

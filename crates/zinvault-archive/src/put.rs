@@ -18,13 +18,13 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
 use zinvault_catalog::{Catalog, CatalogClient, PendingWrite};
 use zinvault_client::receipt::{Receipt, ReceiptForm};
-use zinvault_client::{ClientError, Content, UploadRequest};
+use zinvault_client::{ClientError, UploadRequest};
 
 use self::listing::{FILES_PER_WRITE, SavedFile};
 use super::naming::{build_root, has_other_shape, select_roots};
 use super::put_progress::FileProgress;
 use super::scan::{Root, Scan, ScanTotals, ScannedContent, ScannedFile};
-use super::{Archive, ArchiveError, ArchivePath, IoContext, PutProgress, run_blocking};
+use super::{Archive, ArchiveError, ArchivePath, IoContext, Privacy, PutProgress, run_blocking};
 
 /// Bounds the memory of a run. It allows 120,000 files a minute with receipts after 12 s, and 17,000 after 82 s.
 const MAX_PENDING_FILES: usize = 24_000;
@@ -47,6 +47,7 @@ pub struct PutOptions {
     pub timeout: Duration,
     /// The client's own key file and data directory. They and the receipt directory are never stored.
     pub excluded_paths: Vec<PathBuf>,
+    pub privacy: Privacy,
 }
 
 /// A file with its saved receipt.
@@ -169,7 +170,7 @@ impl Archive {
             None if options.store_manifest => select_roots(&scan, &root_paths, &view).await?,
             name => root_paths.iter().map(|path| build_root(path, name.clone())).collect::<Result<_, _>>()?,
         };
-        let scan = Arc::new(scan.with_roots(roots));
+        let scan = Arc::new(self.apply_privacy(scan.with_roots(roots), &options.privacy, &view).await?);
         let totals = scan.clone().compute_totals().await;
         if totals.file_count == 0 {
             return Err(ArchiveError::NoFiles { paths: paths.to_vec() });
@@ -202,7 +203,7 @@ struct PendingFile {
 impl Run {
     async fn store_files(self: &Arc<Self>, scan: Arc<Scan>, saved_files: mpsc::Sender<SavedFile>) {
         let (mut tasks, unsent_permits) = (JoinSet::new(), Arc::new(Semaphore::new(MAX_UNSENT_FILES)));
-        let mut files = scan.hash_files(self.archive.receipts.clone());
+        let mut files = scan.hash_files(&self.archive);
         while let Some(ScannedFile { path, is_root, root, content }) = files.next().await
             && let Ok(permit) = unsent_permits.clone().acquire_owned().await
         {
@@ -282,7 +283,7 @@ impl Run {
         {
             return Ok(receipt.clone());
         }
-        let content = Content::VersionedFile { path: file.path.as_path().into(), version: file.content.version };
+        let content = file.content.content.clone();
         let mut request = UploadRequest::new(self.archive.account.clone(), file.content.digest, content);
         request.observer = Some(progress.clone());
         let upload = match write {
@@ -307,6 +308,7 @@ impl Run {
             let saved_file = SavedFile {
                 deal: *receipt.entry(),
                 path: self.get_archive_path(file).cloned(),
+                plaintext: file.content.plaintext.clone(),
                 root: file.root.clone(),
                 expired_deal: file.content.expired_deal.clone(),
             };

@@ -63,8 +63,7 @@ impl Archive {
         report_failure: impl Fn(FileReport),
     ) -> Result<(Quote, bool), ArchiveError> {
         let (mut quote, mut new_file_ids, mut saved_files) = (Quote::default(), HashSet::new(), Vec::new());
-        let (catalog, mut batches) =
-            (self.catalog()?, scan.hash_files(self.receipts.clone()).chunks(MAX_CONCURRENT_QUOTES));
+        let (catalog, mut batches) = (self.catalog()?, scan.hash_files(self).chunks(MAX_CONCURRENT_QUOTES));
         let (view, mut is_unchanged) = (catalog.get_local_view(), true);
         let mut quote_files = async |files: Vec<SavedFile>| {
             let change = describe_files(&view, &files, !attaches_entries).await;
@@ -97,10 +96,16 @@ impl Archive {
                 let path = options.store_manifest.then_some(&content.archive_path);
                 if attaches_entries && is_new_file && content.expired_deal.is_none() {
                     let write =
-                        build_local_write(&view, path, find_old_entry(&view, path).await.as_ref(), deal.file_id, &root);
+                        build_local_write(&view, path, find_old_entry(&view, path).await.as_ref(), &content, &root);
                     quote.manifest_price += catalog.quote_write(&write, true)?;
                 } else {
-                    saved_files.push(SavedFile { deal, path: path.cloned(), root, expired_deal: content.expired_deal });
+                    saved_files.push(SavedFile {
+                        deal,
+                        path: path.cloned(),
+                        plaintext: content.plaintext,
+                        root,
+                        expired_deal: content.expired_deal,
+                    });
                 }
                 if saved_files.len() == FILES_PER_WRITE {
                     quote.manifest_price += quote_files(std::mem::take(&mut saved_files)).await?;

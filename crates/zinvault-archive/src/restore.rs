@@ -9,15 +9,17 @@ use std::path::{Path, PathBuf};
 use futures::StreamExt;
 use tokio_util::task::AbortOnDropHandle;
 use zinvault_catalog::{ManifestEntry, View};
+use zinvault_client::ClientError;
+use zinvault_client::encryption::{AccountSecret, is_possible_stored_size};
 use zinvault_client::receipt::ReceiptForm;
 use zinvault_client::time::get_current_time_ms;
 use zinvault_client::wire::SEGMENT_LENGTH;
-use zinvault_client::{ClientError, FileDigest};
 use zinvault_fs::{FileWrite, publish_new_file};
 
 use super::download::download_to_temporary_file;
 use super::group_writer::GroupWriter;
 use super::output_path::PathLimits;
+use super::privacy::hash_plaintext;
 use super::restore_plan::{PlannedEntry, RestorePlan};
 use super::{Archive, ArchiveError, ArchivePath, FileReport, IoContext, StoredFile, run_blocking};
 
@@ -48,10 +50,10 @@ impl Archive {
                 }
                 return;
             }
-            let file = ManifestEntry { path: output_path, digest: entry.digest };
+            let (file, is_private) = (ManifestEntry { path: output_path, digest: entry.digest }, entry.is_private());
             // A task for each file spreads the verification and the encoding of receipts over the cores.
             let (archive, directory, writer) = (self.clone(), output_directory.to_owned(), writer.clone());
-            let task = tokio::spawn(async move { archive.restore_file(&file, &directory, &writer).await });
+            let task = tokio::spawn(async move { archive.restore_file(&file, is_private, &directory, &writer).await });
             let result = AbortOnDropHandle::new(task).await.unwrap_or_else(|error| resume_unwind(error.into_panic()));
             let is_dropped = matches!(result, Err(ArchiveError::Client(ClientError::NotFound { .. })));
             if is_dropped && entry.expires_at_ms.is_none_or(|expiry_ms| expiry_ms <= get_current_time_ms()) {
@@ -77,10 +79,11 @@ impl Archive {
     async fn restore_file(
         &self,
         entry: &ManifestEntry,
+        is_private: bool,
         output_directory: &Path,
         writer: &GroupWriter,
     ) -> Result<StoredFile, ArchiveError> {
-        Box::pin(self.restore_content(entry, output_directory, writer)).await?;
+        Box::pin(self.restore_content(entry, is_private, output_directory, writer)).await?;
         let mut receipts = match Box::pin(self.client.wait_for_receipts(entry.digest.file_id, self.account.id)).await {
             // Another account's published manifest lists that account's files.
             Err(ClientError::NotFound { file_id }) => vec![Box::pin(self.client.get_receipt(file_id, None)).await?],
@@ -92,21 +95,31 @@ impl Archive {
         self.keep_receipt(receipts.remove(0), ReceiptForm::Compact).await
     }
 
+    /// An earlier version lacks `is_private`, so every file that the account can decrypt is decrypted.
     async fn restore_content(
         &self,
         entry: &ManifestEntry,
+        is_private: bool,
         output_directory: &Path,
         writer: &GroupWriter,
     ) -> Result<(), ArchiveError> {
         let _permit = self.reserve_download(entry.digest.size).await;
         let path = output_directory.join(entry.path.as_path());
         let (owned_entry, owned_directory) = (entry.clone(), output_directory.to_owned());
-        let is_missing = run_blocking(move || prepare_destination(&owned_directory, &owned_entry)).await;
+        let secrets = match is_possible_stored_size(entry.digest.size) {
+            true => self.catalog()?.list_known_secrets(),
+            false => Vec::new(),
+        };
+        let is_missing = run_blocking(move || prepare_destination(&owned_directory, &owned_entry, &secrets)).await;
         if !is_missing.with_path("restore", &path)? {
             return Ok(());
         }
         let reader =
             self.client.open_queued_file(entry.digest.file_id, Some(self.account.clone()), entry.digest.size).await?;
+        let reader = match Box::pin(self.decrypt_own_file(&reader)).await? {
+            None if is_private => return Err(ArchiveError::MissingFileKey { file_id: entry.digest.file_id }),
+            plaintext_reader => plaintext_reader.unwrap_or(reader),
+        };
         if reader.size() > SEGMENT_LENGTH {
             let file = download_to_temporary_file(reader, &path).await?;
             return run_blocking(move || publish_new_file(file, &path).with_path("restore", &path)).await;
@@ -151,15 +164,18 @@ fn sync_directories(paths: &BTreeSet<PathBuf>) -> Result<(), ArchiveError> {
 }
 
 /// Creates the directories above `entry`, and returns whether the file is still missing.
-fn prepare_destination(output_directory: &Path, entry: &ManifestEntry) -> io::Result<bool> {
+fn prepare_destination(output_directory: &Path, entry: &ManifestEntry, secrets: &[AccountSecret]) -> io::Result<bool> {
     create_parent_directories(output_directory, &entry.path)?;
     let path = output_directory.join(entry.path.as_path());
+    let has_expected_content = || {
+        let plaintext = hash_plaintext(&path)?;
+        let keys = secrets.iter().map(|secret| plaintext.derive_key(secret));
+        io::Result::Ok(plaintext.digest.file_id == entry.digest.file_id || plaintext.is_stored_as(&entry.digest, keys)?)
+    };
     match path.symlink_metadata() {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(true),
         Err(error) => Err(error),
-        Ok(metadata) if metadata.is_file() && FileDigest::from_file(&path)?.file_id == entry.digest.file_id => {
-            Ok(false)
-        }
+        Ok(metadata) if metadata.is_file() && has_expected_content()? => Ok(false),
         Ok(_) => Err(io::Error::new(io::ErrorKind::AlreadyExists, "it exists with other content")),
     }
 }
@@ -188,7 +204,7 @@ mod tests {
 
     use zinvault_catalog::memory_store::MemoryStore;
     use zinvault_catalog::{Catalog, Change, Entry};
-    use zinvault_client::AccountKey;
+    use zinvault_client::{AccountKey, FileDigest};
     use zinvault_ledger::crypto::Keyring;
 
     use super::*;
@@ -202,8 +218,8 @@ mod tests {
         let (output, outside) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
         std::os::unix::fs::symlink(outside.path(), output.path().join("directory")).unwrap();
         std::os::unix::fs::symlink(outside.path().join("target"), output.path().join("file")).unwrap();
-        assert!(prepare_destination(output.path(), &make_entry("directory/nested/file")).is_err());
-        assert!(prepare_destination(output.path(), &make_entry("file")).is_err());
+        assert!(prepare_destination(output.path(), &make_entry("directory/nested/file"), &[]).is_err());
+        assert!(prepare_destination(output.path(), &make_entry("file"), &[]).is_err());
         assert_eq!(std::fs::read_dir(outside.path()).unwrap().count(), 0);
     }
 
@@ -231,10 +247,10 @@ mod tests {
     #[test]
     fn existing_file_is_accepted_only_with_the_expected_content() {
         let (output, entry) = (tempfile::tempdir().unwrap(), make_entry("a/file"));
-        assert!(prepare_destination(output.path(), &entry).unwrap());
+        assert!(prepare_destination(output.path(), &entry, &[]).unwrap());
         std::fs::write(output.path().join("a/file"), b"content").unwrap();
-        assert!(!prepare_destination(output.path(), &entry).unwrap());
+        assert!(!prepare_destination(output.path(), &entry, &[]).unwrap());
         std::fs::write(output.path().join("a/file"), b"edited").unwrap();
-        assert!(prepare_destination(output.path(), &entry).is_err());
+        assert!(prepare_destination(output.path(), &entry, &[]).is_err());
     }
 }

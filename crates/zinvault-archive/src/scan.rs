@@ -8,18 +8,21 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use futures::{Stream, StreamExt};
+use futures::{FutureExt, Stream, StreamExt};
 use walkdir::WalkDir;
 use zinvault_catalog::Origin;
+use zinvault_client::encryption::{AccountSecret, Plaintext, compute_stored_size};
 use zinvault_client::receipt::Receipt;
 use zinvault_client::term::has_most_of_term_left;
 use zinvault_client::time::get_current_time_ms;
-use zinvault_client::{FileDigest, Network};
+use zinvault_client::{Content, FileDigest, Network};
 use zinvault_ledger::deal::DealEntry;
-use zinvault_ledger::ids::Credits;
+use zinvault_ledger::ids::{Credits, FileId};
 
 use super::stable_file::hash_stable_file;
-use super::{ArchiveError, ArchivePath, IoContext, ReceiptStore, run_blocking};
+use super::{
+    Archive, ArchiveError, ArchivePath, IoContext, MAX_CONCURRENT_LOOKUPS, Privacy, ReceiptStore, run_blocking,
+};
 
 const MAX_CONCURRENT_HASHES: usize = 8;
 const WALK_QUEUE_LENGTH: usize = 256;
@@ -35,7 +38,11 @@ pub(super) struct ScannedFile {
 
 pub(super) struct ScannedContent {
     pub archive_path: ArchivePath,
+    /// With `content`, that of the stored file.
     pub digest: FileDigest,
+    pub content: Content,
+    /// Set for a private file.
+    pub plaintext: Option<Box<FileDigest>>,
     pub version: zinvault_client::FileVersion,
     /// The valid receipt that an earlier run left.
     pub local_receipt: Option<Receipt>,
@@ -46,6 +53,7 @@ pub(super) struct ScannedContent {
 pub(super) struct WalkedFile {
     pub path: PathBuf,
     pub size: u64,
+    is_private: bool,
     pub archive_path: io::Result<ArchivePath>,
     is_root: bool,
     root: Arc<Root>,
@@ -66,6 +74,9 @@ pub(super) struct Scan {
     /// Device and inode numbers.
     excluded_files: Vec<(u64, u64)>,
     pub network: Network,
+    pub privacy: Privacy,
+    /// The account's current secret, and then its former ones. Empty if no file is private.
+    pub secrets: Arc<[AccountSecret]>,
 }
 
 /// The totals of a scan without hashing.
@@ -83,6 +94,19 @@ fn get_identity(metadata: &Metadata) -> (u64, u64) {
     (metadata.dev(), metadata.ino())
 }
 
+impl WalkedFile {
+    fn compute_stored_size(&self) -> u64 {
+        if self.is_private { compute_stored_size(self.size) } else { self.size }
+    }
+}
+
+impl ScannedContent {
+    /// Returns the hash of the local file.
+    pub fn get_content_id(&self) -> FileId {
+        self.plaintext.as_deref().unwrap_or(&self.digest).file_id
+    }
+}
+
 impl Root {
     /// Returns whether another local path has taken its name.
     pub fn is_revoked(&self) -> bool {
@@ -98,7 +122,8 @@ impl Scan {
     /// Creates a scan without roots.
     pub fn new(excluded_paths: &[PathBuf], network: &Network) -> Self {
         let excluded_files = excluded_paths.iter().filter_map(|path| Some(get_identity(&path.metadata().ok()?)));
-        Self { roots: Vec::new(), excluded_files: excluded_files.collect(), network: network.clone() }
+        let (excluded_files, privacy) = (excluded_files.collect(), Privacy::default());
+        Self { roots: Vec::new(), excluded_files, network: network.clone(), privacy, secrets: Arc::default() }
     }
 
     /// Returns `paths` without the excluded ones and those in `private_directory`, of which it warns.
@@ -117,16 +142,22 @@ impl Scan {
 
     pub fn with_roots(&self, roots: Vec<Root>) -> Self {
         let roots = roots.into_iter().map(Arc::new).collect();
-        Self { roots, excluded_files: self.excluded_files.clone(), network: self.network.clone() }
+        Self {
+            roots,
+            excluded_files: self.excluded_files.clone(),
+            network: self.network.clone(),
+            privacy: self.privacy.clone(),
+            secrets: self.secrets.clone(),
+        }
     }
 
     pub async fn compute_totals(self: Arc<Self>) -> ScanTotals {
         run_blocking(move || {
             self.walk_files().fold(ScanTotals::default(), |totals, file| ScanTotals {
                 file_count: totals.file_count + 1,
-                byte_count: totals.byte_count.saturating_add(file.size),
+                byte_count: totals.byte_count.saturating_add(file.compute_stored_size()),
+                max_price: totals.max_price.saturating_add(self.network.compute_price(file.compute_stored_size())),
                 path_byte_count: totals.path_byte_count + file.archive_path.map_or(0, |it| it.as_bytes().len() as u64),
-                max_price: totals.max_price.saturating_add(self.network.compute_price(file.size)),
             })
         })
         .await
@@ -138,13 +169,26 @@ impl Scan {
         futures::stream::poll_fn(move |context| receiver.poll_recv(context))
     }
 
-    /// Hashes every file, and finds its receipt in `receipts`.
-    pub fn hash_files(self: Arc<Self>, receipts: Arc<ReceiptStore>) -> impl Stream<Item = ScannedFile> + Unpin {
-        let start_hash = move |file| {
-            let receipts = receipts.clone();
-            run_blocking(move || hash_file(file, &receipts))
+    /// Hashes every file, encrypts the private ones, and finds their receipts in `archive`.
+    pub fn hash_files(self: Arc<Self>, archive: &Archive) -> impl Stream<Item = ScannedFile> + Unpin + use<> {
+        let (archive, receipts, secrets) = (archive.clone(), archive.receipts.clone(), self.secrets.clone());
+        let lookup_count = if secrets.len() > 1 { MAX_CONCURRENT_LOOKUPS } else { 1 };
+        let start_hash = move |file: WalkedFile| {
+            let (receipts, secrets) = (receipts.clone(), secrets.clone());
+            run_blocking(move || {
+                let WalkedFile { path, archive_path, is_private, is_root, root, .. } = file;
+                (hash_file(&path, archive_path, is_private.then_some(&*secrets), &receipts), path, is_root, root)
+            })
         };
-        self.list_files().map(start_hash).buffered(MAX_CONCURRENT_HASHES)
+        let select_content = move |(candidates, path, is_root, root): (Result<_, _>, _, _, _)| {
+            let archive = archive.clone();
+            async move {
+                let content = async { archive.select_ciphertext(candidates?).await }.await;
+                ScannedFile { path, is_root, root, content }
+            }
+            .boxed()
+        };
+        self.list_files().map(start_hash).buffered(MAX_CONCURRENT_HASHES).map(select_content).buffered(lookup_count)
     }
 
     fn walk_files(&self) -> impl Iterator<Item = WalkedFile> {
@@ -163,8 +207,10 @@ impl Scan {
                         (false, Err(cause.unwrap_or_else(|| io::Error::other("symbolic links form a loop"))), path)
                     }
                 };
-                let size = result.as_ref().map_or(0, |(_, size)| *size);
-                Some(WalkedFile { path, size, archive_path: result.map(|(path, _)| path), is_root, root: root.clone() })
+                let (size, is_private) =
+                    result.as_ref().map_or((0, false), |&(_, size, is_private)| (size, is_private));
+                let archive_path = result.map(|(path, ..)| path);
+                Some(WalkedFile { path, size, is_private, archive_path, is_root, root: root.clone() })
             })
         })
     }
@@ -173,28 +219,43 @@ impl Scan {
         path.metadata().is_ok_and(|metadata| self.excluded_files.contains(&get_identity(&metadata)))
     }
 
-    /// Returns the file's path in the catalog and its size.
-    fn inspect_file(&self, root: &Root, path: &Path) -> io::Result<(ArchivePath, u64)> {
+    /// Returns the file's path in the catalog, its size, and whether it is private.
+    fn inspect_file(&self, root: &Root, path: &Path) -> io::Result<(ArchivePath, u64, bool)> {
         let metadata = path.metadata()?;
         if !metadata.is_file() {
             return Err(io::Error::other("it is neither a regular file nor a symbolic link to one"));
         }
-        self.network.check_file_size(metadata.len()).map_err(io::Error::other)?;
         let names = root.name.as_path().iter().chain(path.strip_prefix(&root.path).map_err(io::Error::other)?);
-        Ok((ArchivePath::new(PathBuf::from_iter(names).into_os_string().into_vec())?, metadata.len()))
+        let archive_path = ArchivePath::new(PathBuf::from_iter(names).into_os_string().into_vec())?;
+        let (size, is_private) = (metadata.len(), self.privacy.is_private(root, archive_path.as_bytes()));
+        self.network
+            .check_file_size(if is_private { compute_stored_size(size) } else { size })
+            .map_err(io::Error::other)?;
+        Ok((archive_path, size, is_private))
     }
 }
 
-fn hash_file(file: WalkedFile, receipts: &ReceiptStore) -> ScannedFile {
-    let WalkedFile { path, archive_path, is_root, root, .. } = file;
-    let scan_content = || {
-        let archive_path = archive_path.with_path("store", &path)?;
-        let (digest, version) = hash_stable_file(&path).with_path("store", &path)?;
+/// Returns the file as it is stored in public, or else under each of `secrets`.
+fn hash_file(
+    path: &Path,
+    archive_path: io::Result<ArchivePath>,
+    secrets: Option<&[AccountSecret]>,
+    receipts: &ReceiptStore,
+) -> Result<Vec<ScannedContent>, ArchiveError> {
+    let archive_path = archive_path.with_path("store", path)?;
+    let (digest, version) = hash_stable_file(path).with_path("store", path)?;
+    let local_file = Plaintext { digest, content: Content::VersionedFile { path: path.into(), version } };
+    let describe_content = |(digest, content): (FileDigest, Content)| {
         let (receipt, now_ms) = (receipts.find_first_receipt(&digest.file_id), get_current_time_ms());
         let expired_deal = receipt.as_ref().map(|it| Box::new(*it.entry())).filter(|deal| deal.expires_at_ms <= now_ms);
         let local_receipt = receipt.filter(|receipt| has_most_of_term_left(receipt.entry(), now_ms));
         receipts.check_receipt_path(&digest.file_id)?;
-        Ok(ScannedContent { archive_path, digest, version, local_receipt, expired_deal })
+        let (archive_path, plaintext) = (archive_path.clone(), secrets.map(|_| Box::new(local_file.digest)));
+        Ok(ScannedContent { archive_path, digest, content, plaintext, version, local_receipt, expired_deal })
     };
-    ScannedFile { content: scan_content(), path, is_root, root }
+    let encrypt_file = |secret| local_file.encrypt_content(local_file.derive_key(secret)).with_path("store", path);
+    match secrets {
+        Some(secrets) => secrets.iter().map(|secret| describe_content(encrypt_file(secret)?)).collect(),
+        None => Ok(vec![describe_content((digest, local_file.content.clone()))?]),
+    }
 }

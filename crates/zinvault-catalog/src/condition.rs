@@ -44,7 +44,7 @@ impl Condition {
             && self.if_none_match.as_ref().is_none_or(|etags| !etags.matches_entry(entry))
             && self.unmodified_since_s.is_none_or(|time_s| modified_at_s <= time_s)
             && self.modified_at_s.is_none_or(|time_s| modified_at_s == time_s)
-            && self.size.is_none_or(|size| entry.digest.size == size)
+            && self.size.is_none_or(|size| entry.get_content_digest().size == size)
     }
 }
 

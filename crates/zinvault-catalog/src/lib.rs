@@ -22,6 +22,7 @@
 mod checkpoint;
 mod compaction;
 mod condition;
+mod encryption;
 mod entry;
 mod history;
 mod legacy;

@@ -203,8 +203,10 @@ pub struct EntryDocument {
     #[serde(skip_serializing_if = "Option::is_none")]
     path_hex: Option<String>,
     file_id: FileId,
+    /// With `size`, that of a private file's plaintext.
     sha256: Hash,
     size: u64,
+    encrypted: bool,
     content_type: String,
     modified_at: Option<String>,
     expires_at: Option<String>,
@@ -238,17 +240,19 @@ impl Entry {
 
     /// Returns whether it is an empty object by which an S3 client represents a directory.
     pub fn is_directory_marker(&self) -> bool {
-        self.digest.size == 0 && self.path.ends_with(b"/")
+        self.path.ends_with(b"/") && self.get_content_digest().size == 0
     }
 
     /// Builds the JSON form.
     pub fn to_document(&self) -> EntryDocument {
+        let FileDigest { sha256, size, .. } = self.get_content_digest();
         EntryDocument {
             path: String::from_utf8_lossy(&self.path).into(),
             path_hex: str::from_utf8(&self.path).is_err().then(|| hex::encode(&self.path)),
             file_id: self.digest.file_id,
-            sha256: self.digest.sha256,
-            size: self.digest.size,
+            sha256,
+            size,
+            encrypted: self.is_private(),
             content_type: self.get_content_type().into(),
             modified_at: super::get_real_time(self.modified_at_ms).map(format_timestamp),
             expires_at: self.expires_at_ms.map(format_timestamp),

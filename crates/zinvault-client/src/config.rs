@@ -18,6 +18,20 @@ fn warn_about_node_urls(urls: &[String]) {
     }
 }
 
+/// Refuses a prefix that no path has, since the files that it was meant for would be public.
+fn check_encrypt_prefixes(path: &Path, key: String, prefixes: &[String]) -> Result<(), ConfigError> {
+    let is_pattern = |prefix: &String| {
+        prefix.starts_with('/') || prefix.starts_with("./") || prefix.contains('*') || prefix.contains("//")
+    };
+    let problem =
+        "has a leading `/` or `./`, a `//` or a `*`; expected the start of a catalog path, such as \"sealed/\"";
+    if prefixes.iter().any(is_pattern) {
+        Err(ConfigError::InvalidValue { path: path.to_owned(), key, problem })
+    } else {
+        Ok(())
+    }
+}
+
 /// What `--config` names for the client commands.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -33,6 +47,9 @@ pub struct ClientConfig {
     pub nodes: Vec<String>,
     /// Keeps the latest checkpoint and the operator directory between runs. Without it, each run starts from genesis.
     pub data_dir: Option<PathBuf>,
+    /// `put` encrypts every file whose path in the catalog starts with one of these.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub encrypt_prefixes: Vec<String>,
 }
 
 impl ClientConfig {
@@ -41,7 +58,7 @@ impl ClientConfig {
         let mut config: Self = read_toml_file(path)?;
         resolve_paths(path, config.key_file.iter_mut().chain(&mut config.data_dir).chain([&mut config.genesis]));
         warn_about_node_urls(&config.nodes);
-        Ok(config)
+        check_encrypt_prefixes(path, "encrypt_prefixes".into(), &config.encrypt_prefixes).map(|()| config)
     }
 }
 

@@ -22,6 +22,7 @@ mod chain;
 mod client;
 pub mod config;
 mod deal_history;
+pub mod encryption;
 mod error;
 mod file_status;
 mod history;

@@ -3,6 +3,7 @@
 //! The methods of [`Client`] always ask the holders. Only a [`ReadCache`] answers from memory.
 
 mod cache;
+mod decryption;
 mod locator;
 mod read_ahead;
 mod readability;
@@ -18,10 +19,12 @@ use hashlink::LruCache;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
+use zinvault_encryption::FileCipher;
 use zinvault_ledger::ids::{FileId, OperatorId};
 use zinvault_seal::content::count_segments;
 
 pub use self::cache::{CacheStatistics, ReadCache};
+use self::decryption::{PLAINTEXT_SEGMENT_LENGTH, decrypt_segment};
 use self::read_ahead::{MAX_READ_AHEAD_PARTS, Priority, ReadLimits, read_ahead};
 use self::source::{LAST_SEGMENT, SegmentSource, VerifiedPart};
 use crate::chain::LightClient;
@@ -69,7 +72,10 @@ impl ReadState {
 #[derive(Clone)]
 pub struct FileReader {
     source: Arc<SegmentSource<Arc<Client>>>,
+    /// That of the stored file.
     size: u64,
+    /// Set if the reader returns a private file's plaintext.
+    cipher: Option<Arc<FileCipher>>,
     /// Set if the file was opened by fetching it.
     last_segment: Option<Bytes>,
     priority: Priority,
@@ -110,7 +116,7 @@ impl SegmentSource<Arc<Client>> {
         let reservation = priority.reserve(&self.client.reads.downlink, expected_length).await;
         let source = Arc::new(self);
         let VerifiedPart { file_size, bytes, .. } = Box::pin(source.fetch_part(LAST_SEGMENT, reservation)).await?;
-        Ok(FileReader { source, size: file_size, last_segment: Some(bytes), priority, cache: None })
+        Ok(FileReader { source, size: file_size, cipher: None, last_segment: Some(bytes), priority, cache: None })
     }
 }
 
@@ -119,23 +125,33 @@ fn compute_segment_length(file_size: u64, segment_index: u64) -> u64 {
 }
 
 /// Returns the part of `range` that lies in `segment`, which has the index `segment_index`.
-fn select_bytes(segment: Bytes, segment_index: u64, range: &Range<u64>) -> Bytes {
+fn select_bytes(
+    cipher: Option<&FileCipher>,
+    file_id: FileId,
+    segment: Bytes,
+    segment_index: u64,
+    range: &Range<u64>,
+) -> Result<Bytes, ClientError> {
+    if let Some(cipher) = cipher {
+        return decrypt_segment(cipher, file_id, &segment, segment_index, range.clone());
+    }
     let offset = segment_index * SEGMENT_LENGTH;
     let part = &segment[range.start.saturating_sub(offset) as usize..segment.len().min((range.end - offset) as usize)];
     // A slice would keep the whole segment in memory.
-    if part.len() < segment.len() { Bytes::copy_from_slice(part) } else { segment }
+    Ok(if part.len() < segment.len() { Bytes::copy_from_slice(part) } else { segment })
 }
 
 impl FileReader {
     /// Returns the file's size in bytes.
     pub fn size(&self) -> u64 {
-        self.size
+        self.cipher.as_ref().map_or(self.size, |cipher| cipher.plaintext_size())
     }
 
     /// Returns the part of `range` that lies in the file, and the indices of its segments.
     fn locate_range(&self, range: Range<u64>) -> (Range<u64>, Range<u64>) {
-        let (start, end) = (range.start, range.end.min(self.size));
-        (start..end, if start < end { start / SEGMENT_LENGTH..end.div_ceil(SEGMENT_LENGTH) } else { 0..0 })
+        let (start, end) = (range.start, range.end.min(self.size()));
+        let length = if self.cipher.is_some() { PLAINTEXT_SEGMENT_LENGTH } else { SEGMENT_LENGTH };
+        (start..end, if start < end { start / length..end.div_ceil(length) } else { 0..0 })
     }
 
     /// Returns the part of `range` that lies in the file, if that is within one segment and needs no request.
@@ -147,7 +163,7 @@ impl FileReader {
             _ => return None,
         };
         let segment = segment.or_else(|| self.cache.as_ref()?.find_segment(self.source.file_id, segment_index))?;
-        Some(select_bytes(segment, segment_index, &range))
+        select_bytes(self.cipher.as_deref(), self.source.file_id, segment, segment_index, &range).ok()
     }
 
     /// Streams the part of `range` that lies in the file.
@@ -156,7 +172,7 @@ impl FileReader {
             return futures::stream::iter((!bytes.is_empty()).then_some(Ok(bytes))).left_stream();
         }
         let (range, segment_indices) = self.locate_range(range);
-        let Self { source, size, mut last_segment, priority, cache } = self;
+        let Self { source, size, cipher, mut last_segment, priority, cache } = self;
         let ReadState { downlink, read_ahead_permits, .. } = &source.client.reads;
         let limits = ReadLimits { downlink: downlink.clone(), permits: read_ahead_permits.clone(), priority };
         let last_index = count_segments(size) - 1;
@@ -171,7 +187,7 @@ impl FileReader {
             source.start_holder_lookup();
         }
         let prepare_fetch = move |segment_index| {
-            let (source, cache, range) = (source.clone(), cache.clone(), range.clone());
+            let (source, cache, cipher, range) = (source.clone(), cache.clone(), cipher.clone(), range.clone());
             let known_bytes = last_segment.take_if(|_| segment_index == last_index);
             last_permit.take_if(|_| known_bytes.is_some());
             let length = if known_bytes.is_some() { 0 } else { compute_segment_length(size, segment_index) };
@@ -181,7 +197,7 @@ impl FileReader {
                     (None, Some(cache)) => cache.read_segment(&source, segment_index, reservation).await?,
                     (None, None) => source.fetch_part(FilePart::Segment(segment_index), reservation).await?.bytes,
                 };
-                Ok(select_bytes(segment, segment_index, &range))
+                select_bytes(cipher.as_deref(), source.file_id, segment, segment_index, &range)
             };
             (length, fetch_segment)
         };

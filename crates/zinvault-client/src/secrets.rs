@@ -1,7 +1,6 @@
 //! Recognizes Zinvault's own secrets in content that is about to become public.
 
-use std::fs::File;
-use std::io::{self, BufReader, Read, Seek, SeekFrom, Write};
+use std::io::{self, BufReader, Read, Write};
 
 use memchr::memmem;
 
@@ -124,21 +123,19 @@ pub async fn check_content(request: &UploadRequest) -> Result<(), ClientError> {
     if request.is_scanned {
         return Ok(());
     }
-    let (content, size) = (&request.content, request.digest.size);
+    let (content, size) = match &request.content {
+        Content::Encrypted(content) => (&content.plaintext, content.plaintext_size),
+        content => (content, request.digest.size),
+    };
     let is_quick = matches!(content, Content::Memory(bytes) if bytes.len() <= MAX_INLINE_SCAN_LENGTH);
     let content = content.clone();
     let scan_content = move || {
         let mut scanner = SecretScanner::default();
         match content {
             Content::Memory(bytes) => scanner.scan_bytes(&bytes),
-            Content::File { ref path, .. } | Content::VersionedFile { ref path, .. } => {
-                let offset = if let Content::File { offset, .. } = content { offset } else { 0 };
-                let mut file = File::open(path)?;
-                file.seek(SeekFrom::Start(offset))?;
-                io::copy(
-                    &mut BufReader::with_capacity(size.clamp(1, 128 << 10) as usize, file.take(size)),
-                    &mut scanner,
-                )?;
+            content => {
+                let reader = content.open_reader()?.take(size);
+                io::copy(&mut BufReader::with_capacity(size.clamp(1, 128 << 10) as usize, reader), &mut scanner)?;
             }
         }
         io::Result::Ok(scanner.check_no_secret())

@@ -90,6 +90,7 @@ fn create_account(layout: &Layout, settings: &Settings, directory: &Path, name: 
     let path = directory.join(name);
     let public_key = create_account_key(&path.with_extension("key"))?;
     let config = ClientConfig {
+        encrypt_prefixes: Vec::new(),
         genesis: layout.to_config_path(settings, layout.genesis_file()),
         key_file: Some(layout.to_config_path(settings, path.with_extension("key"))),
         data_dir: Some(layout.to_config_path(settings, directory.join(format!("{name}-data")))),

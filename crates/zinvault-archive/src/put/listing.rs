@@ -8,8 +8,8 @@ use std::sync::atomic::Ordering;
 
 use futures::{Stream, StreamExt};
 use zinvault_catalog::{Change, Entry, View, Write};
-use zinvault_client::ClientError;
 use zinvault_client::receipt::Receipt;
+use zinvault_client::{ClientError, FileDigest};
 use zinvault_ledger::deal::DealEntry;
 
 use super::{FileProgress, PendingFile, Run, apply_timeout};
@@ -27,6 +27,8 @@ const MAX_ATOMIC_ATTEMPTS: usize = 3;
 pub(crate) struct SavedFile {
     pub deal: DealEntry,
     pub path: Option<ArchivePath>,
+    /// Set for a private file.
+    pub plaintext: Option<Box<FileDigest>>,
     pub root: Arc<Root>,
     /// See [`ScannedContent::expired_deal`](crate::scan::ScannedContent::expired_deal).
     pub expired_deal: Option<Box<DealEntry>>,
@@ -35,7 +37,7 @@ pub(crate) struct SavedFile {
 /// Builds the change that lists `files`. A file of a revoked root gets no path.
 pub(crate) async fn describe_files(view: &View, files: &[SavedFile], is_revision: bool) -> Change {
     let (mut change, mut root_names) = (Change::default(), HashSet::new());
-    for SavedFile { deal, path, root, expired_deal } in files {
+    for SavedFile { deal, path, plaintext, root, expired_deal } in files {
         if let Some(expired_deal) = expired_deal
             && !view.has_deal(expired_deal).await
         {
@@ -51,7 +53,7 @@ pub(crate) async fn describe_files(view: &View, files: &[SavedFile], is_revision
         {
             change.mark_directory(root.name.as_bytes());
         }
-        change.append(describe_local_file(view, deal, path.as_ref(), root).await);
+        change.append(describe_local_file(view, deal, plaintext.as_deref(), path.as_ref(), root).await);
     }
     if is_revision {
         change.add_revision();
@@ -91,9 +93,10 @@ impl Run {
                 result => result?,
             };
             let mut old_entries = Vec::new();
-            for SavedFile { deal, path, root, .. } in &files {
+            for SavedFile { deal, path, plaintext, root, .. } in &files {
+                let content_id = plaintext.as_ref().map_or(deal.file_id, |digest| digest.file_id);
                 let old_entry = find_old_entry(&view, path.as_ref()).await;
-                if old_entry.as_ref().is_some_and(|entry| is_name_taken(entry, deal.file_id, root)) {
+                if old_entry.as_ref().is_some_and(|entry| is_name_taken(entry, content_id, root)) {
                     root.revoke_name();
                 }
                 old_entries.push(old_entry.is_some_and(|entry| entry.digest.file_id != deal.file_id));
@@ -126,8 +129,10 @@ impl Run {
         let (view, path, file_id) =
             (self.catalog.get_local_view(), self.get_archive_path(file), file.content.digest.file_id);
         let old_entry = find_old_entry(&view, path).await;
-        let write = self.catalog.begin_write(build_local_write(&view, path, old_entry.as_ref(), file_id, &file.root));
-        let is_taken = old_entry.as_ref().is_some_and(|entry| is_name_taken(entry, file_id, &file.root));
+        let write =
+            self.catalog.begin_write(build_local_write(&view, path, old_entry.as_ref(), &file.content, &file.root));
+        let is_taken =
+            old_entry.as_ref().is_some_and(|entry| is_name_taken(entry, file.content.get_content_id(), &file.root));
         let receipt = self
             .obtain_receipt(file, progress, Some(&write).filter(|_| !is_taken && file.content.expired_deal.is_none()))
             .await?;

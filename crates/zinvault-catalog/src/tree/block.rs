@@ -7,6 +7,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
+use zinvault_client::encryption::{AccountSecret, derive_account_secret};
 use zinvault_ledger::crypto::Keyring;
 use zinvault_ledger::ids::FileId;
 use zinvault_ledger::{Hash, codec};
@@ -21,7 +22,13 @@ pub struct Secret([u8; 32]);
 
 impl From<&Keyring> for Secret {
     fn from(keyring: &Keyring) -> Self {
-        Self(keyring.derive_secret("catalog-secret"))
+        Self(derive_account_secret(keyring).0)
+    }
+}
+
+impl From<Secret> for AccountSecret {
+    fn from(secret: Secret) -> Self {
+        Self(secret.0)
     }
 }
 

@@ -16,7 +16,8 @@ use zinvault_ledger::records::{AccountAction, AccountRecord, Signable};
 
 use crate::chain::MAX_STATE_LAG_BLOCKS;
 use crate::config::ClientConfig;
-use crate::key_file::read_key_file;
+use crate::encryption::AccountSecret;
+use crate::key_file::read_account_key_file;
 use crate::transport::CallError;
 use crate::wire::{ErrorCode, KeyOwnerRequest, SubmitRequest, WireError};
 use crate::{ChainPosition, Client, ClientError, SetupError};
@@ -31,17 +32,29 @@ const POOL_DRAIN_BLOCKS: u64 = 3;
 pub struct AccountKey {
     pub id: AccountId,
     pub keyring: Keyring,
+    /// Those that the key file has. The catalog has them too.
+    pub former_secrets: Vec<AccountSecret>,
 }
 
 impl AccountKey {
     /// `account_id` is needed only if `keyring` is not the account's first key.
     pub fn new(keyring: Keyring, account_id: Option<AccountId>) -> Arc<Self> {
-        Arc::new(Self { id: account_id.unwrap_or_else(|| AccountId::from_first_key(&keyring.public_key())), keyring })
+        Self::with_former_secrets(keyring, account_id, Vec::new())
+    }
+
+    fn with_former_secrets(
+        keyring: Keyring,
+        account_id: Option<AccountId>,
+        former_secrets: Vec<AccountSecret>,
+    ) -> Arc<Self> {
+        let id = account_id.unwrap_or_else(|| AccountId::from_first_key(&keyring.public_key()));
+        Arc::new(Self { id, keyring, former_secrets })
     }
 
     /// Like [`AccountKey::new`], with the key file at `path`.
     pub fn read_file(path: &Path, account_id: Option<AccountId>) -> Result<Arc<Self>, SetupError> {
-        Ok(Self::new(read_key_file(path)?, account_id))
+        let (keyring, secrets) = read_account_key_file(path)?;
+        Ok(Self::with_former_secrets(keyring, account_id, secrets.into_iter().map(|it| AccountSecret(it.0)).collect()))
     }
 
     /// Creates the key of an account that does not exist, which reads as the public does.

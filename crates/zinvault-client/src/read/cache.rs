@@ -172,7 +172,14 @@ impl ReadCache {
         size: u64,
         last_segment: Option<Bytes>,
     ) -> FileReader {
-        FileReader { source, size, last_segment, priority: Priority::Immediate, cache: Some(self.clone()) }
+        FileReader {
+            source,
+            size,
+            cipher: None,
+            last_segment,
+            priority: Priority::Immediate,
+            cache: Some(self.clone()),
+        }
     }
 
     fn find_unexpired_record(&self, file_id: FileId) -> Option<FileRecord> {

@@ -1,7 +1,7 @@
 //! The bytes of an upload and their digests.
 
 use std::fs::{File, Metadata};
-use std::io::{self, Read};
+use std::io::{self, Read, Seek, SeekFrom};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::Arc;
@@ -13,6 +13,8 @@ use tokio::task::spawn_blocking;
 use zinvault_ledger::Hash;
 use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::FileId;
+
+use crate::encryption::EncryptedContent;
 
 /// What a deal states about a file.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -112,27 +114,45 @@ pub enum Content {
         path: Arc<Path>,
         version: FileVersion,
     },
+    /// See [`Plaintext::encrypt_content`](crate::encryption::Plaintext::encrypt_content).
+    Encrypted(Arc<EncryptedContent>),
 }
 
 impl Content {
     /// Reads `length` bytes at `position` in the content.
     pub async fn read_range(&self, position: u64, length: usize) -> io::Result<Bytes> {
         match self.clone() {
+            Self::Memory(_) => self.read_range_blocking(position, length),
+            content => spawn_blocking(move || content.read_range_blocking(position, length)).await?,
+        }
+    }
+
+    pub(crate) fn read_range_blocking(&self, position: u64, length: usize) -> io::Result<Bytes> {
+        match self {
             Self::Memory(bytes) if position + length as u64 <= bytes.len() as u64 => {
                 Ok(bytes.slice(position as usize..position as usize + length))
             }
             Self::Memory(_) => Err(io::ErrorKind::UnexpectedEof.into()),
-            Self::File { path, offset } => {
-                spawn_blocking(move || read_file_range(&path, offset + position, length)).await?
+            Self::File { path, offset } => read_file_range(path, offset + position, length),
+            Self::VersionedFile { path, version } if version.is_outdated(path) => {
+                Err(io::Error::new(io::ErrorKind::InvalidData, "the file has changed since it was hashed"))
             }
-            Self::VersionedFile { path, version } => {
-                let read_bytes = move || match version.is_outdated(&path) {
-                    true => Err(io::Error::new(io::ErrorKind::InvalidData, "the file has changed since it was hashed")),
-                    false => read_file_range(&path, position, length),
-                };
-                spawn_blocking(read_bytes).await?
-            }
+            Self::VersionedFile { path, .. } => read_file_range(path, position, length),
+            Self::Encrypted(content) => content.read_range(position, length),
         }
+    }
+
+    /// Opens content that is not encrypted, at its start. The reader may go on after its end. Blocks the thread.
+    pub(crate) fn open_reader(&self) -> io::Result<Box<dyn Read + '_>> {
+        let (path, offset) = match self {
+            Self::Memory(bytes) => return Ok(Box::new(&bytes[..])),
+            Self::File { path, offset } => (path, *offset),
+            Self::VersionedFile { path, .. } => (path, 0),
+            Self::Encrypted(_) => return Err(io::Error::other("the content is encrypted already")),
+        };
+        let mut file = File::open(path)?;
+        file.seek(SeekFrom::Start(offset))?;
+        Ok(Box::new(file))
     }
 }
 

@@ -36,7 +36,13 @@ async fn put_file(
     let (client, account) = (Client::from_config(&config).unwrap(), AccountKey::from_config(&config).unwrap());
     let archive = Archive::new(client, account, &devnet.get_path("library-receipts"));
     let timeout = devnet.get_intervals(240);
-    let options = PutOptions { store_manifest: true, root_name: None, timeout, excluded_paths: Vec::new() };
+    let options = PutOptions {
+        store_manifest: true,
+        root_name: None,
+        timeout,
+        excluded_paths: Vec::new(),
+        privacy: Default::default(),
+    };
     let (paths, progress) = ([devnet.get_path(name)], PutProgress::default());
     let inject_fault = async {
         while progress.get_counts().file_count == 0 {

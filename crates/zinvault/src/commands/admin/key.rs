@@ -1,13 +1,16 @@
 //! `zinvault key`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use serde_json::json;
 use zinvault_catalog::CatalogClient;
-use zinvault_client::key_file::{generate_key_file, read_key_file};
+use zinvault_client::encryption::derive_account_secret;
+use zinvault_client::key_file::{add_former_secrets, generate_key_file, read_key_file};
 use zinvault_client::{AccountKey, AccountStatus, Client};
+use zinvault_ledger::Hash;
+use zinvault_ledger::balance::BalanceCause;
 use zinvault_ledger::crypto::Keyring;
 use zinvault_ledger::ids::{AccountId, OperatorId};
 use zinvault_node::keys::generate_node_key;
@@ -30,7 +33,7 @@ pub enum Command {
     Show { path: PathBuf },
     /// Replace the account's key. The account keeps its id, balance and files.
     Rotate {
-        /// The new key file.
+        /// The new key file. It gets the secrets that decrypt the private files of the former keys.
         path: PathBuf,
         #[command(flatten)]
         config: ConfigArguments,
@@ -45,7 +48,12 @@ pub fn run(command: Command, output: Output) -> Result<()> {
         Command::Rotate { path, config } => {
             let keyring = read_key_file(&path)?;
             let account = run_async(config.run_with_client(async |client, config| {
-                rotate_key(client, &AccountKey::from_config(config)?, &keyring).await
+                let account = AccountKey::from_config(config)?;
+                let status = rotate_key(client, &account, &keyring).await?;
+                if let Err(error) = keep_former_secrets(client, &account, &keyring, &path).await {
+                    tracing::warn!("{error}; without the catalog, only the old key reads its private files");
+                }
+                Ok(status)
             }))?;
             let text = format!(
                 "Rotated. Set key_file = {path:?} and account_id = \"{}\" in the configuration.",
@@ -60,6 +68,18 @@ pub fn run(command: Command, output: Output) -> Result<()> {
         &json!({ "public_key": public_key, "account_id": account_id, "operator_id": operator_id }),
         format_args!("public key   {public_key}\naccount id   {account_id}\noperator id  {operator_id}"),
     )
+}
+
+/// Lets the key file at `path` decrypt the account's private files without the catalog. Earlier releases cannot read
+/// such a file, so that of an account that has stored nothing stays as it is.
+async fn keep_former_secrets(client: &Client, account: &Arc<AccountKey>, keyring: &Keyring, path: &Path) -> Result<()> {
+    let entry = fetch_account(client, account).await?;
+    if entry.manifest.is_some() || entry.balance_totals.get_total(BalanceCause::Storage) != 0 {
+        let mut secrets = client.open_catalog(account)?.list_known_secrets();
+        secrets.retain(|secret| *secret != derive_account_secret(keyring));
+        add_former_secrets(path, secrets.into_iter().map(|secret| Hash(secret.0)))?;
+    }
+    Ok(())
 }
 
 async fn rotate_key(client: &Client, account: &Arc<AccountKey>, new_keyring: &Keyring) -> Result<AccountStatus> {

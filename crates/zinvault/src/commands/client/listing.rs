@@ -113,8 +113,10 @@ pub async fn list_files(arguments: ListArguments, output: Output) -> Result<()> 
 async fn print_entries(view: &View, path: &[u8], output: Output) -> Result<bool> {
     let (mut entries, mut has_entries) = (view.list_tree(path), false);
     while let Some(entry) = entries.read_entry().await {
-        let (file_id, size, path) = (entry.digest.file_id, entry.digest.size, format_path(entry.as_path()));
-        let remark = if entry.is_expired(get_current_time_ms()) { "  (expired)" } else { "" };
+        let (file_id, size, path) =
+            (entry.digest.file_id, entry.get_content_digest().size, format_path(entry.as_path()));
+        let remarks = [(entry.is_private(), "  (private)"), (entry.is_expired(get_current_time_ms()), "  (expired)")];
+        let remark = String::from_iter(remarks.into_iter().filter_map(|(is_shown, text)| is_shown.then_some(text)));
         output.print_result(&entry.to_document(), format_args!("{file_id} {size:>12}  {path}{remark}"))?;
         has_entries = true;
     }
@@ -229,6 +231,10 @@ pub async fn publish_listing(arguments: PublishArguments, output: Output) -> Res
         selection.check_results(&view, view.list_tree(path).read_entry().await.is_some()).await?;
         let mut entries = Vec::new();
         for entry in stored_entries.into_iter().filter(|entry| !entry.is_directory_marker()) {
+            if archive.is_private_entry(&entry).await? {
+                tracing::warn!("skipping {:?}, which is private", entry.as_path());
+                continue;
+            }
             entries.push(ManifestEntry { path: ArchivePath::new(entry.path)?, digest: entry.digest });
         }
         ensure!(!entries.is_empty(), "the catalog of account {} lists no files to publish", archive.account.id);

@@ -2,6 +2,7 @@
 
 mod account;
 mod audit;
+mod file_key;
 mod history;
 mod listing;
 mod put;
@@ -50,6 +51,8 @@ pub enum Command {
     Publish(listing::PublishArguments),
     /// Write one file's receipt so that it needs no other file.
     ExportReceipt(read::ExportArguments),
+    /// Write the key of one private file, with which anyone can read that file and no other.
+    ExportKey(file_key::ExportArguments),
     /// Show the account's balance.
     Balance(account::Arguments),
     /// List the account's deals, refunds, deposits and withdrawals.
@@ -88,6 +91,7 @@ impl Command {
             Self::Restore(arguments) => listing::restore_files(arguments, output).await,
             Self::Publish(arguments) => listing::publish_listing(arguments, output).await,
             Self::ExportReceipt(arguments) => read::export_receipt(arguments, output).await,
+            Self::ExportKey(arguments) => file_key::export_key(arguments, output).await,
             Self::Balance(arguments) => account::show_balance(arguments, output).await,
             Self::Statement(arguments) => statement::show_statement(arguments, output).await,
             Self::Expiries(arguments) => renewal::list_expiries(arguments, output).await,

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use indicatif::{DecimalBytes, HumanDuration, ProgressBar, ProgressStyle};
 use serde_json::json;
-use zinvault_archive::{Archive, ArchivePath, FileReport, PutCounts, PutOptions, PutProgress, Quote};
+use zinvault_archive::{Archive, ArchivePath, FileReport, Privacy, PutCounts, PutOptions, PutProgress, Quote};
 
 use super::report::{Reporter, format_path, merge_fields, print_message};
 use super::session::{ArchiveArguments, PaymentArguments};
@@ -20,7 +20,7 @@ const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// Files and directories. Everything stored is public and cannot be deleted.
+    /// Files and directories. Nothing stored can be deleted, and it is public unless it is encrypted.
     #[arg(required = true, value_name = "PATH")]
     paths: Vec<PathBuf>,
     #[command(flatten)]
@@ -33,10 +33,16 @@ pub struct Arguments {
     /// List the files as `unnamed/FILE_ID` in the catalog, without their names.
     #[arg(long, conflicts_with = "root_name")]
     no_manifest: bool,
+    /// Store the files as private ones, which only the account's key and their exported keys decrypt.
+    #[arg(long)]
+    encrypt: bool,
+    /// Store files in public although the catalog has private ones at or below their root's name.
+    #[arg(long, conflicts_with = "encrypt")]
+    allow_public: bool,
 }
 
 pub async fn put_files(arguments: Arguments, output: Output) -> Result<()> {
-    let Arguments { paths, archive, payment, root_name, no_manifest } = arguments;
+    let Arguments { paths, archive, payment, root_name, no_manifest, encrypt, allow_public } = arguments;
     ensure!(root_name.is_none() || paths.len() == 1, "--as needs exactly one PATH, but {} were given", paths.len());
     if let Some(name) = root_name.as_ref().filter(|name| name.as_os_str().as_bytes().ends_with(b"/")) {
         ensure!(!paths[0].is_file(), "--as needs the whole path of a file, but {name:?} ends in a slash");
@@ -50,6 +56,11 @@ pub async fn put_files(arguments: Arguments, output: Output) -> Result<()> {
                 root_name,
                 timeout: payment.get_timeout(&archive.client),
                 excluded_paths: config.key_file.iter().chain(&config.data_dir).cloned().collect(),
+                privacy: Privacy {
+                    encrypts_all: encrypt,
+                    prefixes: config.encrypt_prefixes.clone(),
+                    allows_public: allow_public,
+                },
             };
             if payment.dry_run {
                 print_quote(archive, &paths, &options, output).await

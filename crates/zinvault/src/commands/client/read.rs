@@ -6,11 +6,12 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use serde_json::json;
-use zinvault_archive::{ArchiveError, download_file, read_receipt_file, write_standalone_receipt};
+use zinvault_archive::{ArchiveError, Decryption, download_content, read_receipt_file, write_standalone_receipt};
 use zinvault_client::config::ClientConfig;
 use zinvault_client::{Client, ClientError};
 use zinvault_ledger::ids::FileId;
 
+use super::file_key::read_file_key;
 use super::report::{describe_path, format_path, merge_fields};
 use super::session::{ConfigArguments, open_optional_catalog, read_optional_key};
 use crate::output::Output;
@@ -25,6 +26,12 @@ pub struct GetArguments {
     /// The file to write. It appears only when it is complete.
     #[arg(long, short, value_name = "PATH")]
     output: PathBuf,
+    /// Decrypt a private file with the key that `export-key` has written to this file.
+    #[arg(long, value_name = "FILE")]
+    file_key: Option<PathBuf>,
+    /// Write a private file as it is stored, without decrypting it.
+    #[arg(long, conflicts_with = "file_key")]
+    ciphertext: bool,
 }
 
 /// 64 hexadecimal digits are a path only after `./`, or if no stored file has that id.
@@ -50,10 +57,17 @@ async fn resolve_path(client: &Client, config: &ClientConfig, source: &OsStr) ->
 }
 
 pub async fn get_file(arguments: GetArguments, output: Output) -> Result<()> {
-    let GetArguments { source, config, output: path } = arguments;
+    let GetArguments { source, config, output: path, file_key, ciphertext } = arguments;
+    let decryption = match file_key {
+        Some(key_path) => Decryption::FileKey(read_file_key(&key_path)?),
+        None if ciphertext => Decryption::Disabled,
+        None => Decryption::AccountKey,
+    };
     let operation = config.run_with_client(async |client, config| {
         // A public file needs no key, so an unreadable key file must not prevent its download.
-        let download = |file_id| download_file(client, file_id, read_optional_key(config).unwrap_or_default(), &path);
+        let download = |file_id| {
+            download_content(client, file_id, read_optional_key(config).unwrap_or_default(), &decryption, &path)
+        };
         // A search for deals waits for several operators, while a download needs one holder.
         if let Ok(file_id) = source.to_string_lossy().parse() {
             match download(file_id).await {

@@ -2,14 +2,15 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use serde_json::json;
 use zinvault_archive::{ArchiveError, read_receipt_file, write_standalone_receipt};
 use zinvault_client::receipt::{Receipt, ReceiptDocument, ReceiptError, ReceiptForm, ReceiptVerifier};
 use zinvault_client::time::{format_timestamp, get_current_time_ms};
-use zinvault_client::{FileDigest, Network, read_checkpoint};
+use zinvault_client::{Network, read_checkpoint};
 use zinvault_ledger::light::ChainProofError;
 
+use super::file_key::KeyArguments;
 use super::report::{format_path, merge_fields};
 use super::session::ConfigArguments;
 use crate::output::Output;
@@ -33,6 +34,8 @@ pub struct Arguments {
     /// Also check that this file is the one that the receipt names.
     #[arg(long, value_name = "PATH")]
     file: Option<PathBuf>,
+    #[command(flatten)]
+    keys: KeyArguments,
 }
 
 pub async fn verify_receipt(arguments: Arguments, output: Output) -> Result<()> {
@@ -40,11 +43,16 @@ pub async fn verify_receipt(arguments: Arguments, output: Output) -> Result<()> 
         Some(config_path) => verify_online(&arguments, config_path).await?,
         None => verify_offline(&arguments)?,
     };
-    if let Some(path) = &arguments.file {
-        check_file(path, &receipt)?;
-    }
-    let mut fields = merge_fields(receipt.to_summary(), json!({"file_checked": arguments.file.is_some()}));
-    let mut text = explain_receipt(&receipt, &receipt.to_document(ReceiptForm::Compact), &arguments);
+    let is_plaintext = if let Some(path) = &arguments.file {
+        arguments.keys.check_file(path, &receipt.entry().into(), arguments.config.as_deref()).await?
+    } else {
+        false
+    };
+    let mut fields = merge_fields(
+        receipt.to_summary(),
+        json!({"file_checked": arguments.file.is_some(), "file_encrypted": is_plaintext}),
+    );
+    let mut text = explain_receipt(&receipt, &receipt.to_document(ReceiptForm::Compact), &arguments, is_plaintext);
     if let Some(path) = &arguments.output {
         write_standalone_receipt(path, &receipt)?;
         fields["receipt_path"] = path.to_string_lossy().into();
@@ -95,19 +103,15 @@ fn explain_rejection(error: ArchiveError) -> anyhow::Error {
     anyhow::Error::new(error).context(summary)
 }
 
-fn check_file(path: &Path, receipt: &Receipt) -> Result<()> {
-    let found = FileDigest::from_file(path).with_context(|| format!("cannot read {}", format_path(path)))?;
-    let expected = FileDigest::from(receipt.entry());
-    ensure!(found == expected, "{} does not match the receipt: it has {found}, expected {expected}", format_path(path));
-    Ok(())
-}
-
-fn explain_receipt(receipt: &Receipt, document: &ReceiptDocument, arguments: &Arguments) -> String {
+fn explain_receipt(receipt: &Receipt, document: &ReceiptDocument, arguments: &Arguments, is_plaintext: bool) -> String {
     let ReceiptDocument { file_id, sha256, size, account_id, price, recorded_at, expires_at, .. } = document;
     let ReceiptDocument { network_id, block_height, confirmation_depth, replicas, .. } = document;
     let saved_at = format_timestamp(receipt.shared_proof().seal_time_ms());
     let operators = replicas.iter().map(|replica| replica.operator_id.to_string()).collect::<Vec<_>>().join("\n      ");
     let file_check = match &arguments.file {
+        Some(path) if is_plaintext => {
+            format!("That file is private, and {} is exactly its plaintext.", format_path(path))
+        }
         Some(path) => format!("{} is exactly that file.", format_path(path)),
         None => "No file was compared with the receipt; add --file PATH to do that.".to_owned(),
     };
