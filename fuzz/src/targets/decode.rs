@@ -12,7 +12,7 @@ use zinvault_ledger::state::State;
 use zinvault_store::chain::BlockRecord;
 use zinvault_store::index::IndexEntry;
 
-use super::{Case, build_borsh_case, engine};
+use super::{Case, build_borsh_case, engine, private_file};
 use crate::fixture::{FIXTURE, FixtureBlock};
 use crate::private_modules;
 
@@ -69,7 +69,13 @@ pub fn list_cases() -> Vec<Case> {
         build_json_case([wire::WireError::new(wire::ErrorCode::Busy, "message")]),
         Case::new([FIXTURE.genesis.to_json().into_bytes()], check_genesis),
     ];
-    routes.into_iter().flatten().chain(formats).chain(private_modules::list_cases()).collect()
+    routes
+        .into_iter()
+        .flatten()
+        .chain(formats)
+        .chain(private_modules::list_cases())
+        .chain(private_file::list_cases())
+        .collect()
 }
 
 /// The first byte is the offset of the deal in the others.

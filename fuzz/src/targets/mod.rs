@@ -4,6 +4,7 @@ mod decode;
 mod engine;
 mod ledger;
 mod peer;
+mod private_file;
 mod store;
 mod verify;
 

@@ -31,6 +31,7 @@ mod openapi;
 mod parity;
 mod partition;
 mod placement;
+mod private_files;
 mod pruning;
 mod put_races;
 mod records_office;
