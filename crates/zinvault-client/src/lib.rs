@@ -54,7 +54,8 @@ pub use read::{CacheStatistics, FileReader, ReadCache};
 pub use secrets::{SecretScanner, check_content};
 pub use upload::stages::{SERVER_TIMING_HEADER, Stage, StageDurations, StageTimer};
 pub use upload::{
-    Content, EarlyLookup, FileDigest, FileHasher, FileVersion, Progress, ProgressObserver, UploadRequest,
+    Content, CreditReservation, EarlyLookup, FileDigest, FileHasher, FileVersion, Progress, ProgressObserver,
+    UploadRequest,
 };
 pub use withholding::{OrderDocument, OrderResult};
 pub use zinvault_config::{key_file, read_genesis, write_checkpoint};

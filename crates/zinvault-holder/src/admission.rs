@@ -344,6 +344,7 @@ mod tests {
             sequence,
             expiry_tick: 100,
             catalog_entry: None,
+            reservation: None,
         }
     }
 

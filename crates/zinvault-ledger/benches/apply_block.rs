@@ -50,8 +50,16 @@ fn build_deal_batch(state: &State, genesis: &Genesis, volume: &Volume, deal_coun
         let account_index = usize::from(u16::from_le_bytes([file_id.0[0], file_id.0[1]])) % genesis.accounts.len();
         let key = genesis.accounts[account_index].key;
         let (account_id, expiry_tick) = (AccountId::from_first_key(&key), state.tick() + 10);
-        let deal =
-            Deal { account_id, file_id, sha256: file_id, size: 280_000, sequence: 0, expiry_tick, catalog_entry: None };
+        let deal = Deal {
+            account_id,
+            file_id,
+            sha256: file_id,
+            size: 280_000,
+            sequence: 0,
+            expiry_tick,
+            catalog_entry: None,
+            reservation: None,
+        };
         KeyedDeal { deal, signer: omit_signature(key) }
     };
     let acknowledgements = volume.holder_ids().map(|operator_id| Acknowledgement {

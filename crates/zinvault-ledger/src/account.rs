@@ -8,6 +8,7 @@ use crate::catalog_log::CatalogLog;
 use crate::crypto::PublicKey;
 use crate::ids::{AccountId, Credits, FileId};
 use crate::renewal_quota::RenewalQuota;
+use crate::reservation::Reservation;
 use crate::state::{State, TransferIndex};
 
 /// A client, or the owner of operators.
@@ -34,6 +35,10 @@ pub struct Account {
     #[borsh(skip)]
     #[serde(skip)]
     pub renewal_quota: RenewalQuota,
+    /// The next deal removes those that have expired.
+    #[borsh(skip)]
+    #[serde(skip)]
+    pub reservations: Vec<Reservation>,
 }
 
 impl Account {
@@ -51,6 +56,7 @@ impl Account {
             catalog_log: CatalogLog::default(),
             balance_totals: BalanceTotals::default(),
             renewal_quota: RenewalQuota::default(),
+            reservations: Vec::new(),
         }
     }
 

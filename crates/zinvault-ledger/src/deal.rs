@@ -8,6 +8,7 @@ use crate::catalog_log::{ATTACHED_ENTRY_SEQUENCE, AttachedEntry};
 use crate::codec::hash_value;
 use crate::crypto::{Keyring, Signature, SigningDigest};
 use crate::ids::{AccountId, Credits, DealId, FileId, Height, NetworkId, Tick};
+use crate::reservation::ReservationTag;
 
 /// An account's order to store one file for the network's retention term.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -23,30 +24,42 @@ pub struct Deal {
     pub expiry_tick: Tick,
     /// It is recorded, saved and released with the file.
     pub catalog_entry: Option<AttachedEntry>,
+    /// Set for a deal of a group that the ledger records wholly or not at all.
+    pub reservation: Option<ReservationTag>,
 }
 
-/// The fields of a [`Deal`] without its catalog entry, which are its encoding in versions 1 and 2.
+/// The optional fields of a [`Deal`]. The first two variants have the encoding of an `Option<AttachedEntry>`.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum DealExtension {
+    #[default]
+    None,
+    Entry(AttachedEntry),
+    Reservation(Option<AttachedEntry>, ReservationTag),
+}
+
+/// The fields of a [`Deal`] without its extension, which are its encoding in versions 1 and 2.
 pub(crate) type DealFields = (AccountId, FileId, Hash, u64, u32, Tick);
 
-/// A size that no file has. It announces that the real size and the catalog entry follow the other fields.
+/// A size that no file has. It announces that the real size and the extension follow the other fields.
 const EXTENDED_DEAL_SIZE: u64 = u64::MAX;
 
 impl BorshSerialize for Deal {
     fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
-        if self.catalog_entry.is_none() && self.size != EXTENDED_DEAL_SIZE {
+        if self.to_extension() == DealExtension::None && self.size != EXTENDED_DEAL_SIZE {
             return BorshSerialize::serialize(&self.to_fields(), writer);
         }
-        (Self { size: EXTENDED_DEAL_SIZE, ..*self }.to_fields(), self.size, self.catalog_entry).serialize(writer)
+        (Self { size: EXTENDED_DEAL_SIZE, ..*self }.to_fields(), self.size, self.to_extension()).serialize(writer)
     }
 }
 
 impl BorshDeserialize for Deal {
     fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
-        let mut deal = Self::from_fields(BorshDeserialize::deserialize_reader(reader)?, None);
-        if deal.size == EXTENDED_DEAL_SIZE {
-            (deal.size, deal.catalog_entry) = BorshDeserialize::deserialize_reader(reader)?;
+        let deal = Self::from_fields(BorshDeserialize::deserialize_reader(reader)?, DealExtension::None);
+        if deal.size != EXTENDED_DEAL_SIZE {
+            return Ok(deal);
         }
-        Ok(deal)
+        let (size, extension) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { size, ..Self::from_fields(deal.to_fields(), extension) })
     }
 }
 
@@ -55,9 +68,21 @@ impl Deal {
         (self.account_id, self.file_id, self.sha256, self.size, self.sequence, self.expiry_tick)
     }
 
-    pub(crate) fn from_fields(fields: DealFields, catalog_entry: Option<AttachedEntry>) -> Self {
+    pub(crate) fn to_extension(self) -> DealExtension {
+        match self.reservation {
+            Some(tag) => DealExtension::Reservation(self.catalog_entry, tag),
+            None => self.catalog_entry.map_or(DealExtension::None, DealExtension::Entry),
+        }
+    }
+
+    pub(crate) fn from_fields(fields: DealFields, extension: DealExtension) -> Self {
+        let (catalog_entry, reservation) = match extension {
+            DealExtension::None => (None, None),
+            DealExtension::Entry(entry) => (Some(entry), None),
+            DealExtension::Reservation(entry, tag) => (entry, Some(tag)),
+        };
         let (account_id, file_id, sha256, size, sequence, expiry_tick) = fields;
-        Self { account_id, file_id, sha256, size, sequence, expiry_tick, catalog_entry }
+        Self { account_id, file_id, sha256, size, sequence, expiry_tick, catalog_entry, reservation }
     }
 
     /// Returns the size of the attached catalog entry, or zero.
@@ -74,7 +99,7 @@ impl Deal {
     pub fn to_entry_deal(self) -> Option<Self> {
         let AttachedEntry { file_id, size } = self.catalog_entry?;
         let (sha256, size, sequence) = (Hash::ZERO, size.into(), ATTACHED_ENTRY_SEQUENCE);
-        Some(Self { file_id, sha256, size, sequence, catalog_entry: None, ..self })
+        Some(Self { file_id, sha256, size, sequence, catalog_entry: None, reservation: None, ..self })
     }
 
     /// Computes the id, which a retry under another `expiry_tick` keeps.
@@ -84,9 +109,10 @@ impl Deal {
 
     /// Computes what the account signs.
     pub fn compute_digest(&self, network_id: &NetworkId) -> SigningDigest {
-        match self.catalog_entry {
-            None => SigningDigest::new("deal", network_id, &self.to_fields()),
-            Some(entry) => SigningDigest::new("named-deal", network_id, &(self.to_fields(), entry)),
+        match self.to_extension() {
+            DealExtension::None => SigningDigest::new("deal", network_id, &self.to_fields()),
+            DealExtension::Entry(entry) => SigningDigest::new("named-deal", network_id, &(self.to_fields(), entry)),
+            extension => SigningDigest::new("grouped-deal", network_id, &(self.to_fields(), extension)),
         }
     }
 

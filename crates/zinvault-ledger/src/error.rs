@@ -71,8 +71,12 @@ pub enum DealError {
     UnknownAccount { account_id: AccountId },
     #[error("key {key} is not the account's current key")]
     WrongKey { key: PublicKey },
-    #[error("the balance is {balance} credits, below the price of {price}")]
+    #[error("the available balance is {balance} credits, below the price of {price}")]
     InsufficientBalance { balance: Credits, price: Credits },
+    #[error("a reservation needs protocol version 5")]
+    UnsupportedReservation,
+    #[error("account {account_id} has {max_reservations} open reservations, which is the limit")]
+    TooManyReservations { account_id: AccountId, max_reservations: usize },
     #[error("volume {volume_id} takes no more deals")]
     VolumeClosed { volume_id: VolumeId },
     #[error("the operators lack the bonded capacity to store and repair volume {volume_id} with {byte_count} bytes")]
@@ -242,6 +246,8 @@ impl DealError {
             | Self::NotAcknowledged => true,
             Self::ExpiryTooFar { .. }
             | Self::CatalogLogFull { .. }
+            | Self::UnsupportedReservation
+            | Self::TooManyReservations { .. }
             | Self::ArchiveFull(_)
             | Self::RenewalQuotaExceeded { .. }
             | Self::UnknownAccount { .. }

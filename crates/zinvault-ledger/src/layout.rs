@@ -203,8 +203,9 @@ define_layouts! {
             balance_totals: Default::default(),
             catalog_log: Default::default(),
             renewal_quota: Default::default(),
+            reservations: Vec::new(),
         }
-        version5 adds { renewal_quota }
+        version5 adds { renewal_quota, reservations }
     }
 
     Operator {
@@ -400,6 +401,7 @@ define_unchanged! {
     crate::preseal::Preseal,
     crate::saved::RecordedSeal,
     crate::proposal::Proposal,
+    crate::reservation::Reservation,
     crate::state::Clock,
     crate::file_keys::KeyDigest,
     crate::transition::RateTest,

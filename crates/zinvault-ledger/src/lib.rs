@@ -37,6 +37,7 @@ mod random;
 pub mod records;
 pub mod renewal_quota;
 mod replica;
+pub mod reservation;
 pub mod rules;
 pub mod salvage;
 pub mod saved;

@@ -7,11 +7,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use zinvault_seal::Hash;
 
 use crate::attestation::Attestation;
-use crate::catalog_log::{AttachedEntry, LogPosition};
+use crate::catalog_log::LogPosition;
 use crate::chunk_proof::{ChunkProof, ReplicaVersion};
 use crate::codec::hash_value;
 use crate::crypto::{Keyring, PublicKey, Signature, SignatureCheck, SigningDigest};
-use crate::deal::{Deal, SignedDeal, VolumePrefix};
+use crate::deal::{Deal, DealExtension, SignedDeal, VolumePrefix};
 use crate::declaration::Declaration;
 use crate::ids::{AccountId, Credits, FileId, NetworkId, OperatorId, REPLICA_COUNT, VolumeId};
 use crate::obligation::ObligationId;
@@ -156,16 +156,16 @@ impl DealBatch {
     /// Computes the hash that acknowledgements sign. It excludes the accounts' signatures.
     pub fn hash_deals(volume_id: VolumeId, deals: &[KeyedDeal]) -> Hash {
         let content = (volume_id, Vec::from_iter(deals.iter().map(|keyed| keyed.deal.to_fields())));
-        match &Self::list_catalog_entries(deals)[..] {
+        match &Self::list_extensions(deals)[..] {
             [] => hash_value("deal-batch", &content),
-            entries => hash_value("named-deal-batch", &(content, entries)),
+            extensions => hash_value("named-deal-batch", &(content, extensions)),
         }
     }
 
-    /// Lists the catalog entry of each deal. The result is empty if no deal has one.
-    pub(crate) fn list_catalog_entries(deals: &[KeyedDeal]) -> Vec<Option<AttachedEntry>> {
-        let entries = deals.iter().map(|keyed| keyed.deal.catalog_entry);
-        if entries.clone().any(|entry| entry.is_some()) { entries.collect() } else { Vec::new() }
+    /// Lists the extension of each deal. The result is empty if no deal has one.
+    pub(crate) fn list_extensions(deals: &[KeyedDeal]) -> Vec<DealExtension> {
+        let extensions = deals.iter().map(|keyed| keyed.deal.to_extension());
+        if extensions.clone().any(|it| it != DealExtension::None) { extensions.collect() } else { Vec::new() }
     }
 
     /// Returns the median of the holders' clocks, which lies between two honest ones.

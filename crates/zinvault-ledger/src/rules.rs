@@ -50,6 +50,8 @@ define_rules! {
     pub(crate) max_extra_volumes: usize = 0, version5 = MAX_OPEN_VOLUMES - BASE_OPEN_VOLUMES;
     /// Whether small files in bulk volumes count as the load of those, and not of the ordinary volumes.
     pub(crate) counts_load_by_volume: bool = false, version5 = true;
+    /// The most open [reservations](crate::reservation) of an account.
+    pub max_reservations: usize = 0, version5 = 1_024;
     /// The most bytes of one file that count as load. A file uses one volume, however large it is.
     pub(crate) max_file_load_bytes: u64 = u64::MAX, version5 = 128 << 20;
     /// A volume closes when this multiple of the queue's length has filled since its opening.

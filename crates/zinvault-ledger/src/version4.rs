@@ -35,7 +35,9 @@ impl Batch {
     /// Returns whether a release of version 4 can decode the batch. Later variants follow the counted ones.
     pub(crate) fn has_version4_encoding(&self) -> bool {
         match self {
-            Self::Deals(batch) => !batch.has_presealed_roots(),
+            Self::Deals(batch) => {
+                !batch.has_presealed_roots() && batch.deals.iter().all(|it| it.deal.reservation.is_none())
+            }
             Self::Seals(signed) => signed.body.list_record_runs().all(|run| run.len() == 1),
             Self::Operator(signed) => is_among_variants(&signed.body.action, 14),
             Self::Account(signed) => is_among_variants(&signed.body.action, 13),

@@ -18,8 +18,16 @@ struct Fixture {
 impl Fixture {
     fn new(size: u64) -> Self {
         let (account_id, file_id) = (AccountId::ZERO, Hash::ZERO);
-        let deal =
-            Deal { account_id, file_id, sha256: file_id, size, sequence: 0, expiry_tick: 0, catalog_entry: None };
+        let deal = Deal {
+            account_id,
+            file_id,
+            sha256: file_id,
+            size,
+            sequence: 0,
+            expiry_tick: 0,
+            catalog_entry: None,
+            reservation: None,
+        };
         let mut context = Context::new(Parameters::production(), 1);
         context.router.set_operator_ids((0..10).map(|index| OperatorId([index; 32])).collect());
         Self { context, upload: Upload::new(deal, false) }

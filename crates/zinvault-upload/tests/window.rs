@@ -38,8 +38,16 @@ fn run_staggered_uploads(link_mbit_s: u64, files: &[(u8, u64)], files_per_step: 
     context.router.set_operator_ids((0..10).map(|index| OperatorId([index; 32])).collect());
     let mut uploads = files.iter().enumerate().map(|(index, &(account_index, size))| {
         let (account_id, file_id) = (AccountId([account_index; 32]), Hash::ZERO);
-        let deal =
-            Deal { account_id, file_id, sha256: file_id, size, sequence: 0, expiry_tick: 0, catalog_entry: None };
+        let deal = Deal {
+            account_id,
+            file_id,
+            sha256: file_id,
+            size,
+            sequence: 0,
+            expiry_tick: 0,
+            catalog_entry: None,
+            reservation: None,
+        };
         (index, Upload::new(deal, false))
     });
     let mut waiting_uploads = BTreeMap::new();
@@ -126,8 +134,16 @@ fn filing_passes_the_migration_of_its_account_but_many_flows_pass_no_other_accou
         let mut context = Context::new(Parameters::production(), 1);
         let enqueue_file = |context: &mut Context, account_index, flow_id| {
             let (account_id, file_id) = (AccountId([account_index; 32]), Hash::ZERO);
-            let deal =
-                Deal { account_id, file_id, sha256: file_id, size, sequence: 0, expiry_tick: 0, catalog_entry: None };
+            let deal = Deal {
+                account_id,
+                file_id,
+                sha256: file_id,
+                size,
+                sequence: 0,
+                expiry_tick: 0,
+                catalog_entry: None,
+                reservation: None,
+            };
             Upload::new(deal, false).with_flow(flow_id).enqueue_pass(context)
         };
         let mut running_slots = std::collections::VecDeque::new();

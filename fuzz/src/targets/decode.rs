@@ -51,8 +51,16 @@ pub fn list_cases() -> Vec<Case> {
         build_route_cases::<wire::CatalogTipRequest>(None),
     ];
     let (account_id, hash) = (operator.owner_id, state.tip_hash());
-    let deal =
-        Deal { account_id, file_id: hash, sha256: hash, size: 1, sequence: 0, expiry_tick: 0, catalog_entry: None };
+    let deal = Deal {
+        account_id,
+        file_id: hash,
+        sha256: hash,
+        size: 1,
+        sequence: 0,
+        expiry_tick: 0,
+        catalog_entry: None,
+        reservation: None,
+    };
     let early_upload = [vec![1, 0], codec::encode(&SignedDeal { deal, signature: Signature::ZERO })].concat();
     let formats = [
         build_borsh_case(engine::list_messages()),

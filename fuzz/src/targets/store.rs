@@ -171,6 +171,7 @@ fn build_deal(SealedFile { entry, .. }: &SealedFile) -> Deal {
         sequence: 0,
         expiry_tick: 1,
         catalog_entry: None,
+        reservation: None,
     }
 }
 

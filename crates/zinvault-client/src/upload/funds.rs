@@ -6,9 +6,11 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use zinvault_ledger::account::Account;
 use zinvault_ledger::crypto::PublicKey;
 use zinvault_ledger::ids::{AccountId, Credits};
 
+use super::payments::build_balance_error;
 use crate::wire::{ErrorCode, WireError};
 use crate::{AccountKey, Client, ClientError};
 
@@ -19,6 +21,15 @@ const PREFETCH_TIMEOUT: Duration = Duration::from_secs(1);
 /// For each account and key, the last proven balance less the prices that have been checked since.
 #[derive(Default)]
 pub(crate) struct BalanceEstimates(Mutex<HashMap<(AccountId, PublicKey), Credits>>);
+
+/// Fails unless `account` has the key of its `entry` on the ledger.
+pub(super) fn check_account_key(account: &AccountKey, entry: &Account) -> Result<(), WireError> {
+    if entry.key != account.keyring.public_key() {
+        let message = format!("the deal is not signed by {}, the key of account {}", entry.key, account.id);
+        return Err(WireError::new(ErrorCode::BadSignature, message));
+    }
+    Ok(())
+}
 
 impl Client {
     /// Fails if a final state shows that `account` cannot sign or pay for a file of `size` bytes. The network is asked
@@ -57,23 +68,27 @@ impl Client {
         self.check_price_now(account, price).await
     }
 
+    pub(super) fn reduce_balance_estimate(&self, account: &AccountKey, price: Credits) {
+        let mut estimates = self.sender.balance_estimates.0.lock();
+        let estimate = estimates.entry((account.id, account.keyring.public_key())).or_default();
+        *estimate = estimate.saturating_sub(price);
+    }
+
     async fn check_current_balance(&self, account: &AccountKey, price: Credits) -> Result<(), WireError> {
         let (account_id, key) = (account.id, account.keyring.public_key());
         let estimates = &self.sender.balance_estimates.0;
-        let Ok(entry) = self.get_account_entry(account_id).await else { return Ok(()) };
-        let (balance, account_key) = entry.map_or((0, key), |entry| (entry.balance, entry.key));
-        if account_key != key {
-            let message = format!("the deal is not signed by {account_key}, the key of account {account_id}");
-            return Err(WireError::new(ErrorCode::BadSignature, message));
-        }
-        if let Some(remainder) = balance.checked_sub(price) {
-            estimates.lock().insert((account_id, key), remainder);
+        let Ok((origin, entry)) = self.state.accounts.run_query(account_id).await else { return Ok(()) };
+        let entry = entry.unwrap_or_else(|| Account::new(key));
+        check_account_key(account, &entry)?;
+        let available = entry.compute_available_credits(None, origin.tick);
+        if let Some(remainder) = available.checked_sub(price) {
+            let group_credits = self.sender.payments.get_group_credits(account_id);
+            estimates.lock().insert((account_id, key), remainder.saturating_sub(group_credits));
             return Ok(());
         }
         if let Err(ClientError::Refused(refusal)) = self.check_account_id(account).await {
             return Err(refusal);
         }
-        let message = format!("account {account_id} has a balance of {balance} credits, below the price of {price}");
-        Err(WireError::new(ErrorCode::InsufficientBalance, message))
+        Err(build_balance_error(account_id, entry.balance, available, price))
     }
 }

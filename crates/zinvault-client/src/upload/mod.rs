@@ -7,6 +7,7 @@ mod early_transfer;
 mod funds;
 mod near_nodes;
 mod parallel_transfer;
+mod payments;
 mod progress;
 mod sender;
 pub(crate) mod stages;
@@ -23,12 +24,15 @@ use tokio::sync::SetOnce;
 use zinvault_ledger::catalog_log::{AttachedEntry, STANDALONE_ENTRY_SEQUENCE};
 use zinvault_ledger::deal::Deal;
 use zinvault_ledger::ids::{DealId, Height};
+use zinvault_ledger::reservation::ReservationTag;
 use zinvault_upload::{DealStatus, FlowId, KnownDeal, LookupResult, MAX_LAG_BLOCKS, Step, Upload, UploadError};
 
 pub use content::{Content, FileDigest, FileHasher, FileVersion};
 pub use early_lookup::EarlyLookup;
 use early_lookup::SearchResult;
 use early_transfer::EarlyTransfer;
+pub use payments::CreditReservation;
+use payments::Payment;
 pub use progress::{Progress, ProgressObserver};
 pub(crate) use sender::Sender;
 use sender::WindowPermit;
@@ -44,7 +48,7 @@ use crate::receipt::Receipt;
 use crate::term::has_most_of_term_left;
 use crate::time::get_current_time_ms;
 use crate::transport::clock;
-use crate::wire::VolumeLocation;
+use crate::wire::{VolumeLocation, WireError};
 use crate::{AccountKey, Client, ClientError};
 
 /// The longest wait for the near nodes after a final block has saved the deal.
@@ -60,6 +64,8 @@ pub struct UploadRequest {
     pub content: Content,
     /// An encrypted catalog entry, which is stored with the file unless the account has stored that before.
     pub catalog_entry: Option<bytes::Bytes>,
+    /// Set for a deal of a group whose whole price the caller has reserved with [`Client::reserve_credits`].
+    pub reservation: Option<ReservationTag>,
     /// Deals with a lower sequence number do not count as duplicates. A renewal sets it above that of the last deal.
     pub min_sequence: u32,
     /// Set if an earlier process may have sent the deal, so that a failure is reported only after that deal expired.
@@ -81,6 +87,7 @@ impl UploadRequest {
             digest,
             content,
             catalog_entry: None,
+            reservation: None,
             min_sequence: 0,
             is_resumed: false,
             is_scanned: false,
@@ -121,7 +128,9 @@ impl Client {
         let (account_id, FileDigest { file_id, sha256, size, .. }) = (request.account.id, request.digest);
         let (sequence, catalog_entry) =
             (request.min_sequence, request.catalog_entry.as_deref().map(AttachedEntry::from_bytes));
-        let deal = Deal { account_id, file_id, sha256, size, sequence, expiry_tick: 0, catalog_entry };
+        let reservation =
+            request.reservation.filter(|_| self.network().get_current_parameters().rules().max_reservations > 0);
+        let deal = Deal { account_id, file_id, sha256, size, sequence, expiry_tick: 0, catalog_entry, reservation };
         let tracked = TrackedDeal::new(deal.compute_id(), account_id, request.observer.clone());
         let upload = Upload::new(deal, request.is_resumed).with_flow(request.flow_id);
         let registration = self.tracker.register_deal(tracked);
@@ -133,6 +142,7 @@ impl Client {
             registration,
             found_deals: Vec::new(),
             has_checked_funds: false,
+            payment: None,
             min_reusable_sequence: 0,
             permit: None,
             early_transfer: None,
@@ -163,6 +173,7 @@ struct Driver<'a> {
     /// The deals to which the next step's `deal_index` refers.
     found_deals: Vec<FoundDeal>,
     has_checked_funds: bool,
+    payment: Option<Payment>,
     /// The deals below it had under half of their term left before this upload sent its own.
     min_reusable_sequence: u32,
     /// Kept during a look-up that is repeated after a long wait for it.
@@ -279,14 +290,8 @@ impl Driver<'_> {
                 Some(subscriber.subscribe_to_deal(account_id, deal_id, min_height, &self.pushed_receipt));
         }
         let is_first_send = !std::mem::replace(&mut self.has_checked_funds, true);
-        let funds = match is_first_send {
-            true => {
-                let (account, price) = (&self.request.account, self.request.compute_price(self.client.network()));
-                match self.upload.deal() {
-                    Deal { sequence: 0, size, .. } => Box::pin(self.client.check_new_file(account, *size, price)).await,
-                    _ => Box::pin(self.client.check_price(account, price)).await,
-                }
-            }
+        let funds = match self.payment.is_none() && self.request.reservation.is_none() {
+            true => Box::pin(self.start_payment()).await,
             false => Ok(()),
         };
         let (permit, early_transfer) = (self.permit.take(), self.early_transfer.take());
@@ -323,6 +328,23 @@ impl Driver<'_> {
             }
         });
         if has_foreign_deal { Step::LookUp } else { step }
+    }
+
+    /// Checks that the account can pay for the deal, beside the groups of deals that this client is sending.
+    async fn start_payment(&mut self) -> Result<(), WireError> {
+        let (client, account) = (self.client, &self.request.account);
+        let price = self.request.compute_price(client.network());
+        match self.upload.deal() {
+            Deal { sequence: 0, size, .. } => client.check_new_file(account, *size, price).await?,
+            _ => client.check_price(account, price).await?,
+        }
+        self.payment = client.try_start_payment(account.id, price, false);
+        if self.payment.is_none() {
+            // Those groups need the window.
+            (self.permit, self.early_transfer) = (None, None);
+            self.payment = Some(client.start_contended_payment(account, price).await?);
+        }
+        Ok(())
     }
 
     async fn wait_for_blocks(&mut self, deal_index: Option<usize>) -> Step {

@@ -20,6 +20,7 @@ use super::UploadRequest;
 use super::early_transfer::EarlyTransfer;
 use super::funds::BalanceEstimates;
 use super::parallel_transfer::ConnectionBudget;
+use super::payments::Payments;
 use super::transfer::{Transfer, check_file_id, convert_read_error};
 use crate::chain::LightClient;
 use crate::transport::{CallError, Node, clock};
@@ -37,6 +38,7 @@ pub(crate) struct Sender {
     light_client: Arc<LightClient>,
     context: Mutex<Context>,
     pub(super) balance_estimates: BalanceEstimates,
+    pub(super) payments: Payments,
     /// Wakes the uploads whose slots have not started. It is locked after `context`.
     slot_wakers: Mutex<BTreeMap<Slot, oneshot::Sender<()>>>,
     order_fetch_time: Mutex<Option<Instant>>,
@@ -71,6 +73,7 @@ impl Sender {
             light_client,
             context,
             balance_estimates,
+            payments: Payments::default(),
             slot_wakers,
             order_fetch_time,
             order_fetch_lock,

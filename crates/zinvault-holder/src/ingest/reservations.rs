@@ -123,8 +123,10 @@ pub(super) fn convert_deal_error(error: DealError) -> WireError {
     let code = match error {
         DealError::TooLarge { .. } => ErrorCode::FileTooLarge,
         DealError::Expired { .. } | DealError::ExpiryTooFar { .. } => ErrorCode::BadExpiry,
-        DealError::InvalidCatalogEntry => ErrorCode::BadRequest,
-        DealError::CatalogLogFull { .. } => return build_refusal(RetryScope::Deal, error),
+        DealError::InvalidCatalogEntry | DealError::UnsupportedReservation => ErrorCode::BadRequest,
+        DealError::CatalogLogFull { .. } | DealError::TooManyReservations { .. } => {
+            return build_refusal(RetryScope::Deal, error);
+        }
         DealError::ArchiveFull(_) | DealError::RenewalQuotaExceeded { .. } => ErrorCode::ArchiveFull,
         DealError::Replay => ErrorCode::AlreadyRecorded,
         DealError::UnknownAccount { .. } | DealError::InsufficientBalance { .. } => ErrorCode::InsufficientBalance,

@@ -127,7 +127,16 @@ impl Workload {
                 let key = accounts[usize::from(u16::from_le_bytes([file_id.0[0], file_id.0[1]])) % accounts.len()].key;
                 let (account_id, expiry_tick) = (AccountId::from_first_key(&key), state.tick() + 10);
                 let (sha256, size) = (file_id, 400_000);
-                let deal = Deal { account_id, file_id, sha256, size, sequence: 0, expiry_tick, catalog_entry: None };
+                let deal = Deal {
+                    account_id,
+                    file_id,
+                    sha256,
+                    size,
+                    sequence: 0,
+                    expiry_tick,
+                    catalog_entry: None,
+                    reservation: None,
+                };
                 KeyedDeal { deal, signer: omit_signature(key) }
             };
             let acknowledgements = volume.holder_ids().map(|operator_id| Acknowledgement {

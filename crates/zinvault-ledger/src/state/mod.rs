@@ -390,9 +390,9 @@ impl State {
         ensure!(expiry_tick <= max_expiry_tick, DealError::ExpiryTooFar { expiry_tick, max_expiry_tick });
         let account = self.get_account(&account_id).ok_or(DealError::UnknownAccount { account_id })?;
         account.catalog_log.check_deal(deal, self.parameters())?;
-        let (balance, price) = (account.balance, self.parameters().compute_deal_price(deal));
+        let price = self.parameters().compute_deal_price(deal);
         self.check_archive_limit(deal, account, price)?;
-        ensure!(price <= balance, DealError::InsufficientBalance { balance, price });
+        account.check_payment(deal, price, tick, self.rules().max_reservations)?;
         Ok((price, account))
     }
 }

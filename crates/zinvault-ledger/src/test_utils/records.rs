@@ -36,7 +36,7 @@ impl TestChain {
         self.holdings.add_file(content);
         let ContentDigest { file_id, sha256, size, .. } = hash_content(content);
         let expiry_tick = self.state.tick() + self.state.parameters().compute_deal_lifetime(size);
-        Deal { account_id, file_id, sha256, size, sequence: 0, expiry_tick, catalog_entry: None }
+        Deal { account_id, file_id, sha256, size, sequence: 0, expiry_tick, catalog_entry: None, reservation: None }
     }
 
     /// Signs `deal` with its account's current key.

@@ -83,6 +83,7 @@ impl Transition<'_> {
         ensure!(volume.can_append(size, tick, self.parameters), DealError::VolumeClosed { volume_id: volume.id });
         self.state.check_capacity(volume, first_chunk, &keyed.deal)?;
 
+        self.get_account_mut(&account_id).draw_on_reservation(keyed.deal.reservation, price, tick);
         self.debit_account(&account_id, price, BalanceCause::Storage).expect("the balance was checked");
         self.count_renewal_quota(&keyed.deal, price);
         self.new_ids.deals.insert(deal_id, self.compute_last_replay_tick(size));

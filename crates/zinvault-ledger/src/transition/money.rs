@@ -27,7 +27,9 @@ impl Transition<'_> {
         amount: Credits,
         cause: BalanceCause,
     ) -> Result<(), BatchError> {
-        subtract_credits(&mut self.get_account_mut(account_id).balance, amount)?;
+        let (tick, account) = (self.state.tick(), self.get_account_mut(account_id));
+        subtract_credits(&mut account.compute_available_credits(None, tick), amount)?;
+        account.balance -= amount;
         self.add_to_total(account_id, -i128::from(amount), cause);
         Ok(())
     }

@@ -91,7 +91,7 @@ impl BorshSerialize for DealBatch {
     fn serialize<W: Write>(&self, writer: &mut W) -> Result<()> {
         self.volume_id.serialize(writer)?;
         let deals = Vec::from_iter(self.deals.iter().map(|keyed| (keyed.deal.to_fields(), &keyed.signer)));
-        write_extended(&deals, &Self::list_catalog_entries(&self.deals), writer)?;
+        write_extended(&deals, &Self::list_extensions(&self.deals), writer)?;
         self.acknowledgements.serialize(writer)
     }
 }
@@ -99,13 +99,13 @@ impl BorshSerialize for DealBatch {
 impl BorshDeserialize for DealBatch {
     fn deserialize_reader<R: Read>(reader: &mut R) -> Result<Self> {
         let volume_id = BorshDeserialize::deserialize_reader(reader)?;
-        let (deals, entries): (Vec<_>, Vec<_>) = read_extended(reader)?;
+        let (deals, extensions): (Vec<_>, Vec<_>) = read_extended(reader)?;
         let deals = Vec::from_iter(deals.into_iter().enumerate().map(|(index, (fields, signer))| KeyedDeal {
-            deal: Deal::from_fields(fields, entries.get(index).copied().flatten()),
+            deal: Deal::from_fields(fields, extensions.get(index).copied().unwrap_or_default()),
             signer,
         }));
-        if entries != Self::list_catalog_entries(&deals) {
-            return Err(Error::new(ErrorKind::InvalidData, "the catalog entries of a batch do not match its deals"));
+        if extensions != Self::list_extensions(&deals) {
+            return Err(Error::new(ErrorKind::InvalidData, "the extensions of a batch do not match its deals"));
         }
         Ok(Self { volume_id, deals, acknowledgements: BorshDeserialize::deserialize_reader(reader)? })
     }

@@ -24,6 +24,7 @@ mod refresh;
 mod release;
 mod repair;
 mod repair_windows;
+mod reservations;
 mod salvage;
 mod seals;
 mod standby_collusion;

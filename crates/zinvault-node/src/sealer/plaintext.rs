@@ -32,6 +32,7 @@ fn rebuild_small_deal(tip: &State, entry: &DealEntry) -> Option<Deal> {
         sequence,
         expiry_tick,
         catalog_entry: None,
+        reservation: None,
     })
 }
 

@@ -251,7 +251,16 @@ mod tests {
         let key = SealKey::new(&Hash::ZERO, &[0; 32], &[0; 32], &Hash::ZERO);
         for sequence in 0..100 {
             let (account_id, file_id, sha256, size) = (AccountId([0; 32]), Hash::ZERO, Hash::ZERO, 1 << 20);
-            let deal = Deal { account_id, file_id, sha256, size, sequence, expiry_tick: 0, catalog_entry: None };
+            let deal = Deal {
+                account_id,
+                file_id,
+                sha256,
+                size,
+                sequence,
+                expiry_tick: 0,
+                catalog_entry: None,
+                reservation: None,
+            };
             (0..2).for_each(|_| presealed.add_file(&deal, key, &content, None));
         }
         assert_eq!((presealed.chunk_count, presealed.queue.len() as u64), (MAX_CHUNK_COUNT, 64 * 32));

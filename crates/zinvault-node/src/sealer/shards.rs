@@ -29,8 +29,16 @@ impl Sealer {
     async fn encode_shards(&self, task: &EncodingTask) -> anyhow::Result<ShardDigests> {
         let EncodingTask { shard_count, shard_index, sequence, expiry_tick, .. } = *task;
         let (file_id, sha256, size) = (Hash::ZERO, Hash::ZERO, compute_shard_size(&task.members));
-        let deal =
-            Deal { account_id: SHARD_ACCOUNT_ID, file_id, sha256, size, sequence, expiry_tick, catalog_entry: None };
+        let deal = Deal {
+            account_id: SHARD_ACCOUNT_ID,
+            file_id,
+            sha256,
+            size,
+            sequence,
+            expiry_tick,
+            catalog_entry: None,
+            reservation: None,
+        };
         let state = self.context.chain.get_view().tip.state.clone();
         let encoder = Encoder::from_state(&self.context, &state, &task.members)?;
         // Fetching the members takes CPU outside the pool, here and at their holders, so it pauses for a repair.

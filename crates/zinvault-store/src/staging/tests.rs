@@ -15,7 +15,16 @@ pub(crate) fn generate_file(size: usize, expiry_tick: Tick) -> (Deal, Vec<u8>) {
     ChaCha8Rng::seed_from_u64(size as u64).fill_bytes(&mut content);
     let ContentDigest { file_id, sha256, size, .. } = hash_content(&content);
     (
-        Deal { account_id: AccountId::ZERO, file_id, sha256, size, sequence: 0, expiry_tick, catalog_entry: None },
+        Deal {
+            account_id: AccountId::ZERO,
+            file_id,
+            sha256,
+            size,
+            sequence: 0,
+            expiry_tick,
+            catalog_entry: None,
+            reservation: None,
+        },
         content,
     )
 }

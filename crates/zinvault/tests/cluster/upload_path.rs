@@ -18,7 +18,7 @@ fn build_deal(devnet: &Devnet, content: &[u8]) -> Deal {
     let FileDigest { file_id, sha256, size } = FileDigest::from_bytes(content);
     let tip_tick = devnet.get_node_json(0, "/v1/status").unwrap()["tip_tick"].as_u64().unwrap();
     let (account_id, expiry_tick) = (devnet.cluster.clients[0].account_id, tip_tick + 30);
-    Deal { account_id, file_id, sha256, size, sequence: 0, expiry_tick, catalog_entry: None }
+    Deal { account_id, file_id, sha256, size, sequence: 0, expiry_tick, catalog_entry: None, reservation: None }
 }
 
 fn sign_deal(devnet: &Devnet, client_index: usize, deal: Deal) -> SignedDeal {

@@ -107,6 +107,7 @@ pub(crate) fn build_deal(world: &mut World, account_key: &PublicKey, size: u64, 
         sequence,
         expiry_tick: 0,
         catalog_entry: None,
+        reservation: None,
     }
 }
 
