@@ -39,7 +39,8 @@ async fn describe_all_records(catalog: &Catalog) -> String {
             lines.push(format!("{time_ms} {:?}", list_sizes(&earlier_view, "").await));
         }
     }
-    lines.join("\n")
+    // The expected hashes are from the release, whose versions had no such field. A token's name would still differ.
+    lines.join("\n").replace(", token: None", "")
 }
 
 fn read_fixture<T: borsh::BorshDeserialize>(name: &str) -> T {
