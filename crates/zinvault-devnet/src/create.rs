@@ -138,6 +138,7 @@ fn create_node(
         role: if index < settings.operators { Role::Operator } else { Role::Observer },
         operator_id: None,
         http_listen: http.listen,
+        private_listen: None,
         p2p: PeerConfig::new(p2p.listen),
         storage: Default::default(),
         chain: Default::default(),

@@ -8,7 +8,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use zinvault_consensus::ChainView;
-use zinvault_ledger::ids::{OperatorId, VolumeId};
+use zinvault_ledger::ids::{Height, OperatorId, VolumeId};
 use zinvault_ledger::records::OperatorAction;
 
 use crate::attestation::{Attester, SealBatcher};
@@ -39,6 +39,8 @@ pub struct Holder {
     /// The last synced view whose tip the duties have handled.
     handled_view: Option<Arc<ChainView>>,
     has_new_input: bool,
+    /// The start of the maintenance window that the first synced view had, and in which the node was thus restarted.
+    restart_window_height: Option<Height>,
     ingest: IngestState,
     sealing: Sealing,
     attester: Attester,
@@ -71,6 +73,7 @@ impl Holder {
         Self {
             handled_view: None,
             has_new_input: true,
+            restart_window_height: None,
             ingest: IngestState::default(),
             sealing: Sealing::new(&context),
             attester: Attester::new(secret_seed),
@@ -177,6 +180,7 @@ impl Holder {
         if !self.context.view.is_synced() {
             return;
         }
+        self.end_maintenance_after_restart();
         if let Some(changed_ids) = self.take_changed_volumes() {
             self.attester.handle_tip(&mut self.context, &changed_ids);
             self.spot_checks.handle_tip(&mut self.context, &changed_ids);
@@ -199,6 +203,18 @@ impl Holder {
         outbox.advance(context);
         self.answers.advance(context, outbox);
         self.inventory.advance(context);
+    }
+
+    fn end_maintenance_after_restart(&mut self) {
+        let operator = self.context.tip().get_operator(&self.context.operator_id);
+        let start_height = operator.and_then(|operator| operator.maintenance).map(|window| window.start_height);
+        if self.handled_view.is_none() {
+            self.restart_window_height = start_height;
+        }
+        let is_restart_window = start_height.is_some() && start_height == self.restart_window_height;
+        if is_restart_window && operator.is_some_and(|operator| !operator.must_resume()) {
+            self.outbox.push_record(OperatorAction::EndMaintenance);
+        }
     }
 
     /// If the tip is new, returns the volumes that changed and that the operator is or was assigned to.

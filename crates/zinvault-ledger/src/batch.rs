@@ -216,6 +216,7 @@ fn validate_account_action(action: &AccountAction) -> Result<(), FormatError> {
         AccountAction::ApproveChanges { changes, .. } => {
             changes.0.keys().try_for_each(|name| check_length("parameter name", name.len(), 1, MAX_TEXT_LENGTH))
         }
+        AccountAction::StartMaintenance { .. } | AccountAction::EndMaintenance { .. } => Ok(()),
         AccountAction::WithdrawApproval { .. } => Ok(()),
         AccountAction::SetManifest { .. } | AccountAction::ExitOperator { .. } | AccountAction::ConsumeNonce => Ok(()),
     }

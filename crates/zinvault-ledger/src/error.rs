@@ -186,6 +186,8 @@ pub enum BatchError {
     NotApprover { operator_id: OperatorId, proposal_id: Hash },
     #[error("operator {operator_id} is leaving the network")]
     OperatorLeaving { operator_id: OperatorId },
+    #[error(transparent)]
+    Maintenance(#[from] crate::maintenance::MaintenanceError),
 }
 
 impl BatchError {
@@ -206,6 +208,7 @@ impl BatchError {
             | Self::NotOwner { .. }
             | Self::NotVoter { .. }
             | Self::NotApprover { .. }
+            | Self::Maintenance(_)
             | Self::OperatorLeaving { .. } => Rejection::Obsolete,
             Self::NoDealApplies(cause) if cause.is_permanent() => Rejection::Obsolete,
             Self::BlockFull

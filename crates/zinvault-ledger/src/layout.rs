@@ -235,6 +235,9 @@ define_layouts! {
             rate_test: None,
             tested_sealing_rate: None,
             suspension_ms: 0,
+            maintenance: None,
+            maintenance_refill_ms: 0,
+            monthly_earnings: Default::default(),
             disruption_refill_ms: 0,
             long_term_estimate: Default::default(),
             declaration: Default::default(),
@@ -245,6 +248,7 @@ define_layouts! {
             rate_test,
             tested_sealing_rate,
             suspension_ms,
+            maintenance, maintenance_refill_ms, monthly_earnings,
             declaration, placement,
         }
     }
@@ -422,6 +426,8 @@ define_unchanged! {
     crate::standby::VolumeStandbys,
     crate::storage_estimate::LongTermEstimate,
     crate::storage_estimate::StorageEstimate,
+    crate::maintenance::Maintenance,
+    crate::earnings::MonthlyEarnings,
     crate::operator::SlotFreeze,
     crate::operator::HeartbeatRequest,
     crate::volume::ProgressMark,

@@ -194,6 +194,11 @@ pub struct Operator {
     /// The ledger time at which `is_suspended` was last set, or 0 if that was under protocol version 4.
     #[borsh(skip)]
     pub suspension_ms: u64,
+    #[borsh(skip)]
+    pub maintenance: Option<crate::maintenance::Maintenance>,
+    /// The ledger time at which the operator's budget for maintenance is full again.
+    #[borsh(skip)]
+    pub maintenance_refill_ms: u64,
     pub is_disk_full: bool,
     /// Set by proven fraud. None of the operator's copies counts again.
     pub is_expelled: bool,
@@ -213,6 +218,10 @@ pub struct Operator {
     pub storage_earnings: Credits,
     /// All that has been paid to the owner for blocks.
     pub block_earnings: Credits,
+    /// In the order in which the months began for the operator.
+    #[borsh(skip)]
+    #[serde(skip)]
+    pub monthly_earnings: std::sync::Arc<Vec<crate::earnings::MonthlyEarnings>>,
     pub passed_audit_count: u64,
     pub failed_audit_count: u64,
     pub storage_estimate: StorageEstimate,
@@ -273,6 +282,9 @@ impl Operator {
             has_founder_weight: false,
             is_suspended: false,
             suspension_ms: 0,
+            maintenance: None,
+            maintenance_refill_ms: 0,
+            monthly_earnings: Default::default(),
             is_disk_full: false,
             is_expelled: false,
             status_height: 0,
@@ -310,13 +322,19 @@ impl Operator {
         self.last_heartbeat_request.filter(|request| !request.is_answered && !self.is_suspended)
     }
 
+    /// Returns whether that request is so old at ledger time `time_ms` that a failure is likely.
+    pub(crate) fn has_late_heartbeat(&self, parameters: &Parameters, time_ms: u64) -> bool {
+        self.find_open_heartbeat_request()
+            .is_some_and(|request| request.time_ms + parameters.early_repair_ms() <= time_ms)
+    }
+
     /// Counts the sealing work on record, as far as the bond and the audits support it.
     pub fn count_work_bytes(&self) -> u64 {
         self.discount_amount(self.usage.sealed_bytes.min(self.active_capacity_bytes))
     }
 
     /// Reduces a payment or a weight by the greater discount of the two storage estimates.
-    pub(crate) fn discount_amount(&self, amount: u64) -> u64 {
+    pub fn discount_amount(&self, amount: u64) -> u64 {
         self.storage_estimate.discount_amount(amount).min(self.long_term_estimate.discount_amount(amount))
     }
 
@@ -333,6 +351,6 @@ impl Operator {
     /// Returns whether the operator may be assigned new copies, given free capacity.
     pub fn is_assignable(&self) -> bool {
         let has_capacity = self.active_capacity_bytes > 0 && !self.is_disk_full;
-        self.membership == Membership::Active && !self.is_suspended && has_capacity
+        self.membership == Membership::Active && !self.is_suspended && self.maintenance.is_none() && has_capacity
     }
 }

@@ -328,6 +328,8 @@ pub enum OperatorAction {
         /// That of the reporter's tip.
         timestamp_ms: u64,
     },
+    /// Ends the maintenance window in which the node was restarted.
+    EndMaintenance,
 }
 
 impl OperatorAction {
@@ -449,6 +451,14 @@ pub enum AccountAction {
         operator_id: OperatorId,
         profile: OperatorProfile,
         declaration: Declaration,
+    },
+    /// Starts a [`crate::maintenance::Maintenance`].
+    StartMaintenance {
+        operator_id: OperatorId,
+        duration_ms: u64,
+    },
+    EndMaintenance {
+        operator_id: OperatorId,
     },
 }
 

@@ -27,6 +27,10 @@ pub enum SuspensionReason {
     LostRepeatedly,
     /// Never ends.
     BadChunk,
+    /// The operator is absent in a maintenance window, or was when that expired. Its return leads to `ReturnAudit`.
+    Maintenance,
+    /// Ends with the answer to the copy's audit after a maintenance window.
+    ReturnAudit,
 }
 
 /// An operator's role in a volume.
@@ -101,7 +105,7 @@ impl Replica {
     pub(crate) fn find_grace_end_ms(&self, parameters: &Parameters) -> Option<u64> {
         let ReplicaStatus::Suspended { reason, since_ms } = self.status else { return None };
         let has_grace = !matches!(reason, SuspensionReason::BadChunk | SuspensionReason::LostRepeatedly);
-        has_grace.then(|| since_ms + parameters.grace_ms)
+        (has_grace && !self.is_in_maintenance()).then(|| since_ms + parameters.grace_ms)
     }
 
     /// Returns whether the copy has missed the deadline of an obligation that is still unanswered.

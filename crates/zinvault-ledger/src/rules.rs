@@ -88,6 +88,10 @@ define_rules! {
     // Accounts and operators
     /// Whether an operator may replace its keys until its copies are replaced, and not only until it exits.
     pub(crate) rotates_draining_keys: bool = false => false => true;
+    /// Whether an operator may announce a [`crate::maintenance::Maintenance`].
+    pub has_maintenance: bool = false, version5 = true;
+    /// Whether operators keep their [`crate::earnings::MonthlyEarnings`].
+    pub(crate) counts_monthly_earnings: bool = false, version5 = true;
     /// Whether an account's first deposit also brings it the deposits that named its id as a key.
     pub(crate) recovers_deposits_to_ids: bool = false => false => true;
     /// Whether a signer can invalidate its pending records, with `ConsumeNonce` or by repeating its last order.

@@ -155,7 +155,7 @@ impl Volume {
 
     /// Lists at most three operators with a checked copy of the file at `positions`, the holders first.
     pub fn list_file_copy_ids(&self, positions: Range<u64>) -> impl Iterator<Item = OperatorId> {
-        let holder_ids = self.list_good_copies(positions.end).map(|holder| holder.operator_id);
+        let holder_ids = self.list_good_copies(positions.end).chain(self.list_substitutes()).map(|it| it.operator_id);
         let salvages = self.list_retained_salvages().filter(move |copy| copy.record.covers_positions(&positions));
         holder_ids.chain(salvages.map(|copy| copy.operator_id)).take(REPLICA_COUNT)
     }
@@ -165,7 +165,11 @@ impl Volume {
     pub fn list_auditable_copies(&self, positions: Range<u64>) -> Vec<(OperatorId, ReplicaVersion)> {
         let good_ids = Vec::from_iter(self.list_good_copies(positions.end).map(|holder| holder.operator_id));
         let mut salvages = self.list_retained_salvages().filter(|copy| copy.record.covers_positions(&positions));
+        let mut substitutes = self.list_substitutes();
         Vec::from_iter(self.holders().iter().map(|holder| {
+            if let Some(substitute) = holder.is_in_maintenance().then(|| substitutes.next()).flatten() {
+                return (substitute.operator_id, substitute.version);
+            }
             let salvage = if good_ids.contains(&holder.operator_id) { None } else { salvages.next() };
             salvage.map_or((holder.operator_id, holder.version), |copy| (copy.operator_id, copy.record.version))
         }))

@@ -31,6 +31,8 @@ pub struct NodeConfig {
     pub operator_id: Option<OperatorId>,
     /// The address of the public HTTP API.
     pub http_listen: SocketAddr,
+    /// An address for `/metrics`, `/healthz` and `/readyz`. With it, `http_listen` does not serve `/metrics`.
+    pub private_listen: Option<SocketAddr>,
     pub p2p: PeerConfig,
     #[serde(default)]
     pub chain: ChainConfig,

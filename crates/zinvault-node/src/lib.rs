@@ -21,6 +21,7 @@ mod ingest;
 pub mod keys;
 pub mod metrics;
 mod node;
+mod operator_metrics;
 pub mod query;
 mod replica_disks;
 mod saving_trace;

@@ -64,6 +64,11 @@ impl Metrics {
         metric
     }
 
+    /// Registers metrics that are computed at each scrape.
+    pub(crate) fn register_collector(&self, collector: impl prometheus_client::collector::Collector) {
+        self.0.lock().register_collector(Box::new(collector));
+    }
+
     /// Encodes all metrics as Prometheus text.
     pub fn encode_text(&self) -> String {
         let mut text = String::new();

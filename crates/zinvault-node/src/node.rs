@@ -42,8 +42,8 @@ impl Node {
         check_mark_directory(&config)?;
         let mount_record_path = config.get_key_record_path(&config.key_file, "mount");
         let locks = [lock_data_directory(&config.data_dir, &mount_record_path)?, lock_key_file(&config.key_file)?];
-        let listener = bind_listener(config.http_listen)
-            .with_context(|| format!("cannot listen for HTTP on {}", config.http_listen))?;
+        let bind = |address| bind_listener(address).with_context(|| format!("cannot listen for HTTP on {address}"));
+        let (listener, private_listener) = (bind(config.http_listen)?, config.private_listen.map(bind).transpose()?);
         let (network, network_service) = Network::start(build_network_config(&config, &genesis, network_id), &keyring)?;
 
         let derived_id = OperatorId::from_first_key(&keyring.public_key());
@@ -99,7 +99,8 @@ impl Node {
         });
         crate::query::start_cleanup(context);
         restored_chain.start(context)?;
-        let router = crate::http::add_archive_room_header(services::start_services(context)?, context.clone());
+        let router = crate::http::add_monitoring(context, services::start_services(context)?, private_listener);
+        let router = crate::http::add_archive_room_header(router, context.clone());
         context.spawn_service("http", serve_http(listener, router, network_id, context.config.devnet.clone()));
         let (p2p_address, operator_id) = (context.network.listen_address(), operator_id.map(tracing::field::display));
         tracing::info!(%network_id, operator_id, %http_address, %p2p_address, "node started");

@@ -7,8 +7,9 @@ use futures::FutureExt;
 
 use crate::NodeContext;
 use crate::handover::stop_after_uploads;
+use crate::operator_metrics::OperatorCollector;
 
-/// Starts every service other than the chain, and returns all HTTP routes.
+/// Starts every service other than the chain, and returns the routes of the HTTP API.
 pub(crate) fn start_services(context: &Arc<NodeContext>) -> anyhow::Result<Router> {
     let router = crate::http::build_router(context);
     context.spawn_service("operator-id", crate::keys::check_operator_id(context.clone()));
@@ -23,6 +24,7 @@ pub(crate) fn start_services(context: &Arc<NodeContext>) -> anyhow::Result<Route
         context.spawn_service("handover", stop_after_uploads(context.clone(), None));
         return Ok(router.merge(crate::ingest::build_observer_router()));
     };
+    context.metrics.register_collector(OperatorCollector { operator_id, chain: context.chain.clone() });
     let holder = crate::holder_driver::create_holder(context, operator_id);
     context.spawn_service("handover", stop_after_uploads(context.clone(), Some(holder.clone())));
     let sealer = crate::sealer::start(context, operator_id, &holder)?;

@@ -27,6 +27,8 @@ struct WatchedStandby {
     is_running: bool,
     /// The time of the first failure in a row, and its samples. Retries repeat them, so that no gap passes by chance.
     failure: Option<(u64, Vec<u64>)>,
+    /// Whether its operator has been in maintenance since the last check that it passed.
+    is_in_maintenance: bool,
 }
 
 pub(crate) struct StandbyChecks {
@@ -56,6 +58,7 @@ impl StandbyChecks {
                     next_routine_ms: 0,
                     is_running: false,
                     failure: None,
+                    is_in_maintenance: false,
                 };
                 let watched = previous.remove(&key).filter(|watched| watched.assigned_height == assigned_height);
                 self.standbys.insert(key, watched.unwrap_or(new));
@@ -107,6 +110,8 @@ impl StandbyChecks {
         let SpotCheck { volume_id, holder_id: standby_id, version, positions, .. } = check;
         let Some(watched) = self.standbys.get_mut(&(volume_id, standby_id)).filter(|it| it.is_running) else { return };
         watched.is_running = false;
+        let has_window = context.tip().get_operator(&standby_id).is_some_and(|it| it.maintenance.is_some());
+        watched.is_in_maintenance = has_window || watched.is_in_maintenance && result.is_err();
         let Err(CheckFailure { cause, report }) = result else {
             (watched.checked_chunk_count, watched.failure) = (version.sealed_chunk_count, None);
             return;
@@ -115,7 +120,10 @@ impl StandbyChecks {
         let previous = watched.failure.take().filter(|_| context.view.pause_reason.is_none());
         let start_ms = previous.map_or(context.now_ms, |(start_ms, _)| start_ms);
         watched.failure = Some((start_ms, positions));
-        if (report.is_some() || start_ms.saturating_add(context.parameters().grace_ms) <= context.now_ms)
+        let parameters = context.parameters();
+        let grace_ms =
+            if watched.is_in_maintenance { parameters.get_restart_timeout_ms() } else { parameters.grace_ms };
+        if (report.is_some() || start_ms.saturating_add(grace_ms) <= context.now_ms)
             && outbox.push_record(OperatorAction::ReportStandby { volume_id, standby_id })
         {
             tracing::info!(volume_id, %standby_id, %cause, "reporting a standby that fails its checks");

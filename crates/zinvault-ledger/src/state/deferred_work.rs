@@ -121,7 +121,8 @@ impl Volume {
     pub fn exclude_copies_of(&mut self, operator_id: &OperatorId) {
         let status = ReplicaStatus::Suspended { reason: SuspensionReason::OperatorSilent, since_ms: 0 };
         let holders = self.replicas.iter_mut().filter(|it| it.operator_id == *operator_id && it.is_holder());
-        holders.for_each(|holder| holder.status = status);
+        holders.filter(|holder| holder.is_in_good_standing()).for_each(|holder| holder.status = status);
+        self.replicas.retain(|replica| replica.is_holder() || replica.operator_id != *operator_id);
         self.standbys.copies.retain(|standby| standby.operator_id != *operator_id);
         self.salvaged_copies.retain(|copy| copy.operator_id != *operator_id);
     }

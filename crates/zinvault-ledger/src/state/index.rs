@@ -49,7 +49,7 @@ pub(crate) struct VolumeIndex {
     pub(crate) busy: OrdSet<VolumeId>,
     /// The recorded bytes of the volumes with clients' files.
     pub(super) client_bytes: u64,
-    /// The volumes with a suspended holder.
+    /// The volumes with a suspended holder that has no substitute.
     short_count: u64,
     /// The busy volumes whose saved files have fewer than three good copies.
     degraded_count: u64,
@@ -123,11 +123,10 @@ impl VolumeIndex {
         });
         update_set(&mut self.open, change, |volume| volume.is_open().then_some(volume.id));
         update_set(&mut self.busy, change, |volume| is_busy(volume).then_some(volume.id));
-        update_count(&mut self.short_count, change, |volume| {
-            !volume.holders().iter().all(Replica::is_in_good_standing)
-        });
+        update_count(&mut self.short_count, change, |volume| !volume.has_three_holders_or_substitutes());
         update_count(&mut self.degraded_count, change, |volume| {
-            volume.saved_prefix.deal_count > 0 && volume.count_good_copies() < REPLICA_COUNT && is_busy(volume)
+            let copy_count = volume.count_good_copies() + volume.list_substitutes().count();
+            volume.saved_prefix.deal_count > 0 && copy_count < REPLICA_COUNT && is_busy(volume)
         });
         update_set(&mut self.unsaved_times, change, |volume| Some((volume.appends.first()?.ledger_time_ms, volume.id)));
         update_set(&mut self.unresponsive, change, |volume| {
@@ -188,7 +187,7 @@ impl State {
         self.index.protection_counts
     }
 
-    /// Counts the volumes with a suspended holder.
+    /// Counts the volumes with a suspended holder that has no substitute.
     pub fn count_short_volumes(&self) -> u64 {
         self.index.short_count
     }
@@ -352,7 +351,7 @@ fn has_uploads(volume: &Volume) -> bool {
 fn is_busy(volume: &Volume) -> bool {
     volume.has_waiting_receipts()
         || volume.replicas.iter().any(|replica| {
-            replica.status != ReplicaStatus::Active
+            replica.status != ReplicaStatus::Active && !volume.waits_for_absent_holders()
                 || replica.seal_deadline_ms.is_some()
                 || replica.obligations.iter().any(|obligation| obligation.demander.is_some())
         })

@@ -22,7 +22,7 @@ pub(super) struct OperatorTimers {
     refresh_offsets: OrdSet<(u64, OperatorId)>,
 }
 
-/// Finds the ledger time of the operator's next audit, late heartbeat or step of its exit.
+/// Finds the ledger time of the operator's next audit, late heartbeat, or step of its maintenance or exit.
 fn find_timer_ms(operator: &Operator, parameters: &Parameters) -> u64 {
     let exit_ms = match operator.membership {
         Membership::Active => u64::MAX,
@@ -31,7 +31,8 @@ fn find_timer_ms(operator: &Operator, parameters: &Parameters) -> u64 {
     };
     let timeout_ms = parameters.early_repair_ms().min(parameters.deadline_ms);
     let heartbeat_ms = operator.find_open_heartbeat_request().map_or(u64::MAX, |request| request.time_ms + timeout_ms);
-    operator.next_audit_ms.min(exit_ms).min(heartbeat_ms)
+    let own_ms = operator.maintenance.map_or(operator.next_audit_ms, |window| window.get_timer_ms(parameters));
+    own_ms.min(exit_ms).min(heartbeat_ms)
 }
 
 fn get_end_offset(job: RefreshJob) -> u64 {

@@ -142,8 +142,10 @@ impl State {
     /// beyond a third of all lowers `max_stored_bytes`.
     pub fn estimate_repair_capacity(&self) -> Option<RepairCapacity> {
         let saturate = |value: u128| u64::try_from(value).unwrap_or(u64::MAX);
+        // An operator in maintenance is part of the lost tenth.
+        let is_present = |it: &Operator| !it.is_suspended || it.maintenance.is_some();
         let is_counted =
-            |it: &&Operator| it.membership == Membership::Active && !it.is_suspended && it.active_capacity_bytes > 0;
+            |it: &&Operator| it.membership == Membership::Active && is_present(it) && it.active_capacity_bytes > 0;
         let rates = Vec::from_iter(self.list_operators().filter(is_counted).map(|operator| {
             let rate = u128::from(operator.get_counted_sealing_rate());
             let capacity_bytes = operator.active_capacity_bytes;

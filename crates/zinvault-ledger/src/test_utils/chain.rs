@@ -244,10 +244,11 @@ impl TestChain {
 
 /// Compares the counts that `state` maintains incrementally with a pass over its volumes.
 fn assert_counts_match_volumes(state: &State) {
-    let short_volumes = state.list_busy_volumes().filter(|it| it.holders().iter().any(|it| !it.is_in_good_standing()));
+    let short_volumes = state.list_busy_volumes().filter(|volume| !volume.has_three_holders_or_substitutes());
     assert_eq!(state.count_short_volumes(), short_volumes.count() as u64);
     let saved_volumes = state.list_busy_volumes().filter(|volume| volume.saved_prefix.deal_count > 0);
-    let degraded_volumes = saved_volumes.filter(|volume| volume.count_good_copies() < crate::ids::REPLICA_COUNT);
+    let degraded_volumes =
+        saved_volumes.filter(|it| it.count_good_copies() + it.list_substitutes().count() < crate::ids::REPLICA_COUNT);
     assert_eq!(state.count_degraded_volumes(), degraded_volumes.count() as u64);
     let appends = state.list_busy_volumes().filter_map(|volume| volume.appends.first());
     assert_eq!(state.find_oldest_unsaved_time_ms(), appends.map(|append| append.ledger_time_ms).min());

@@ -196,7 +196,7 @@ impl ModelNetwork {
     /// Counts the volumes with saved files that have fewer than three good copies on online operators.
     pub fn count_degraded_volumes(&self) -> usize {
         let is_degraded = |volume: &&Volume| {
-            let copies = volume.list_good_copies(volume.saved_prefix.chunk_count);
+            let copies = volume.list_good_copies(volume.saved_prefix.chunk_count).chain(volume.list_substitutes());
             copies.filter(|holder| self.is_online(&holder.operator_id)).count() < REPLICA_COUNT
         };
         self.state().list_volumes().filter(|volume| volume.saved_prefix.deal_count > 0).filter(is_degraded).count()

@@ -87,6 +87,14 @@ impl Transition<'_> {
                 self.authorize_owner(account_id, operator_id)?;
                 self.start_draining(&operator_id);
             }
+            AccountAction::StartMaintenance { operator_id, duration_ms } => {
+                self.authorize_owner(account_id, operator_id)?;
+                self.start_maintenance(operator_id, duration_ms)?;
+            }
+            AccountAction::EndMaintenance { operator_id } => {
+                self.authorize_owner(account_id, operator_id)?;
+                self.apply_maintenance_end(operator_id, self.height())?;
+            }
             AccountAction::ConsumeNonce => {}
         }
         Ok(())

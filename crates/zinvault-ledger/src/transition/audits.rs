@@ -121,7 +121,7 @@ impl Transition<'_> {
         Scan { is_scheduled: false, ..self.build_scan(0..chunk_count, chunk_count * REPLACEMENT_HIT_DIVISOR) }
     }
 
-    fn build_scan(&self, positions: Range<u64>, audited_chunk_count: u64) -> Scan {
+    pub(super) fn build_scan(&self, positions: Range<u64>, audited_chunk_count: u64) -> Scan {
         let length = positions.end - positions.start;
         let (required_count, expected_count) = match self.parameters.version1 {
             Some(old) => (old.audit_required_hits.min(length), old.audit_expected_hits),

@@ -34,7 +34,7 @@ pub(crate) enum SpaceUse {
 
 impl SpaceUse {
     /// Computes the part of `capacity_bytes` that such a copy must leave free, in whole volumes.
-    fn compute_reserve(self, capacity_bytes: u64, parameters: &Parameters) -> u64 {
+    pub(crate) fn compute_reserve(self, capacity_bytes: u64, parameters: &Parameters) -> u64 {
         let reserve_bytes = match self {
             _ if !parameters.rules().reserves_capacity => 0,
             Self::Repair => 0,

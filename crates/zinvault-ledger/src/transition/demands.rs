@@ -120,6 +120,8 @@ impl Transition<'_> {
         let height = self.height();
         if let Some(operator) = demander.to_operator_id().and_then(|id| self.state.operators.get_mut(id)) {
             operator.demand_close_height = height;
+            let operator_id = operator.id;
+            self.update_monthly_earnings(&operator_id, |month| &mut month.fees, demand.deposit);
         }
     }
 }

@@ -30,10 +30,12 @@ impl Transition<'_> {
         let marked_ids = self.list_marked_ids();
         marked_ids.difference(&silent_ids).for_each(|&operator_id| self.set_unresponsive(&state, operator_id, false));
         // The test reads all operators, so a small failure repeats it only with new silence or a new tick.
-        let is_new = |operator: &&Operator| !self.is_heartbeat_late(operator, self.parent.confirmed_time_ms());
+        let is_new =
+            |operator: &&Operator| !operator.has_late_heartbeat(self.parameters, self.parent.confirmed_time_ms());
         if !silent_ids.is_subset(&marked_ids)
             && (!marked_ids.is_empty() || self.is_tick_start() || silent.iter().any(is_new))
             && self.is_mass_failure(&silent_ids)
+            && !self.may_postpone_repair(&silent)
         {
             for &operator_id in silent_ids.difference(&marked_ids) {
                 self.set_unresponsive(&state, operator_id, true);
@@ -98,13 +100,7 @@ impl Transition<'_> {
         if self.is_version1() {
             return self.is_silent_under_demand(operator);
         }
-        self.is_heartbeat_late(operator, self.state.confirmed_time_ms())
-    }
-
-    fn is_heartbeat_late(&self, operator: &Operator, time_ms: u64) -> bool {
-        operator
-            .find_open_heartbeat_request()
-            .is_some_and(|it| it.time_ms + self.parameters.early_repair_ms() <= time_ms)
+        operator.has_late_heartbeat(self.parameters, self.state.confirmed_time_ms())
     }
 
     /// Returns whether the copies of `silent_ids` and of the suspended operators exceed the others' repair windows. A

@@ -5,7 +5,7 @@
 use super::Transition;
 use crate::error::{BatchError, ensure};
 use crate::ids::{Height, OperatorId};
-use crate::operator::HeartbeatRequest;
+use crate::operator::{HeartbeatRequest, Operator};
 use crate::outcome::Outcome;
 use crate::state::State;
 
@@ -73,14 +73,19 @@ impl Transition<'_> {
         if let Some(request) = operator.find_open_heartbeat_request() {
             ensure!(signing_height >= request.height, BatchError::Stale);
             let has_started_repairs = self.state.list_unresponsive_volumes(operator_id).next().is_some();
-            if self.is_unresponsive(operator) && (has_started_repairs || self.is_disruptive(operator)) {
+            let is_announced = operator.maintenance.is_some();
+            if !is_announced && self.is_unresponsive(operator) && (has_started_repairs || self.is_disruptive(operator))
+            {
                 self.charge_disruption(&operator_id, self.now_ms() - request.time_ms);
             }
         } else {
             ensure!(operator.is_suspended && signing_height >= operator.status_height, BatchError::Stale);
+            match operator.maintenance {
+                Some(_) => self.end_maintenance(&operator_id),
+                None => self.charge_disruption(&operator_id, self.parameters.deadline_ms),
+            }
             self.change_status(&operator_id).is_suspended = false;
             self.outcomes.push(Outcome::OperatorResumed { operator_id });
-            self.charge_disruption(&operator_id, self.parameters.deadline_ms);
         }
         if let Some(request) = &mut self.get_operator_mut(&operator_id).last_heartbeat_request {
             request.is_answered = true;
@@ -90,9 +95,12 @@ impl Transition<'_> {
 
     /// Other records than a heartbeat do not count, because a producer can include them long after their signer died.
     pub(crate) fn suspend_silent_operators(&mut self) {
-        let (deadline_ms, now_ms) = (self.parameters.deadline_ms, self.now_ms());
-        let is_overdue = |request: HeartbeatRequest| request.time_ms + deadline_ms <= now_ms;
-        for operator_id in self.select_due_operators(|it| it.find_open_heartbeat_request().is_some_and(is_overdue)) {
+        let (parameters, now_ms) = (self.parameters, self.now_ms());
+        let is_overdue = |operator: &Operator| {
+            let request = operator.find_open_heartbeat_request();
+            request.is_some_and(|request| request.time_ms + operator.get_heartbeat_timeout_ms(parameters) <= now_ms)
+        };
+        for operator_id in self.select_due_operators(is_overdue) {
             if !self.has_many_changed_volumes() {
                 self.suspend_operator(&operator_id);
             }

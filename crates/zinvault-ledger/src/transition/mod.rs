@@ -27,6 +27,7 @@ mod group_coverage;
 mod group_formation;
 mod group_selection;
 mod heartbeats;
+mod maintenance;
 mod money;
 mod moves;
 mod operators;

@@ -60,6 +60,7 @@ impl Transition<'_> {
             producer.block_earnings = producer.block_earnings.saturating_add(reward);
             self.state.globals.producer_pool -= reward;
             self.credit_owner(producer_id, reward, BalanceCause::BlockReward);
+            self.update_monthly_earnings(producer_id, |month| &mut month.blocks, reward);
         }
     }
 
@@ -67,6 +68,7 @@ impl Transition<'_> {
         let operator = self.get_operator_mut(operator_id);
         operator.storage_earnings = operator.storage_earnings.saturating_add(amount);
         self.credit_owner(operator_id, amount, BalanceCause::StoragePay);
+        self.update_monthly_earnings(operator_id, |month| &mut month.storage, amount);
     }
 
     /// Divides the charges for saved deals between the holders' escrows and the producers' pool.
@@ -134,6 +136,7 @@ impl Transition<'_> {
     pub(crate) fn charge_bond(&mut self, operator_id: &OperatorId, fee: Credits) -> Result<(), BatchError> {
         subtract_credits(&mut self.get_operator_mut(operator_id).bond, fee)?;
         self.state.globals.producer_pool += fee;
+        self.update_monthly_earnings(operator_id, |month| &mut month.fees, fee);
         Ok(())
     }
 

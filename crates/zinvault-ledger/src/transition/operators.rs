@@ -57,6 +57,7 @@ impl Transition<'_> {
                 self.apply_salvage_record(operator_id, record, prefix_proof.as_ref(), signing_height)?
             }
             OperatorAction::Resume => self.apply_resume(operator_id, signing_height)?,
+            OperatorAction::EndMaintenance => self.apply_maintenance_end(operator_id, signing_height)?,
             OperatorAction::RequestHeartbeats(ref operator_ids) => {
                 self.apply_heartbeat_requests(&operator_id, operator_ids, signing_height)?;
             }
@@ -89,7 +90,11 @@ impl Transition<'_> {
 
     /// Suspends an operator that has missed a deadline, unless it was active in the second half of that deadline.
     pub(crate) fn suspend_if_silent(&mut self, operator_id: &OperatorId) {
-        if self.get_operator(operator_id).last_active_ms + self.parameters.deadline_ms() / 2 <= self.now_ms() {
+        let operator = self.get_operator(operator_id);
+        // Anyone can time a demand so that it would shorten a restart in a maintenance window.
+        if operator.maintenance.is_none()
+            && operator.last_active_ms + self.parameters.deadline_ms() / 2 <= self.now_ms()
+        {
             self.suspend_operator(operator_id);
         }
     }
@@ -107,7 +112,7 @@ impl Transition<'_> {
     /// no weight, because it would come to exceed a third as the other volumes expire.
     pub(crate) fn is_presumed_dead(&self, operator: &Operator) -> bool {
         let end_tick = operator.status_tick + self.parameters.to_ticks(self.parameters.audit_period_ms);
-        operator.is_suspended && !self.is_version1() && self.state.tick() >= end_tick
+        operator.is_suspended && operator.maintenance.is_none() && !self.is_version1() && self.state.tick() >= end_tick
     }
 
     pub(crate) fn start_draining(&mut self, operator_id: &OperatorId) {
@@ -129,7 +134,8 @@ impl Transition<'_> {
     /// Runs what is due for each operator.
     pub(crate) fn advance_operators(&mut self) {
         let now_ms = self.now_ms();
-        for operator_id in self.select_due_operators(|operator| operator.next_audit_ms <= now_ms) {
+        self.advance_handovers();
+        for operator_id in self.select_due_operators(|it| it.next_audit_ms <= now_ms && it.maintenance.is_none()) {
             let period_ms = self.parameters.audit_period_ms;
             self.get_operator_mut(&operator_id).next_audit_ms += period_ms;
             self.open_scheduled_audit(&operator_id);

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::Transition;
 use crate::ids::{REPLICA_COUNT, VolumeId};
-use crate::operator::Membership;
+use crate::operator::{Membership, Operator};
 use crate::outcome::{AppendedDeals, Outcome};
 use crate::volume::{Replica, ReplicaStatus, SuspensionReason, Volume};
 
@@ -15,6 +15,7 @@ impl Transition<'_> {
             self.outcomes.push(Outcome::DealsAppended { volume_id, first_deal_index, prefix });
         }
         self.retire_lost_operators();
+        self.expire_maintenance();
         self.suspend_silent_operators();
         (self.state.rules().update_unresponsive_holders)(self);
         let mut remaining_visit_count = self.mark_due_volumes_dirty();
@@ -59,9 +60,11 @@ impl Transition<'_> {
             self.fail_overdue_obligations(volume);
             self.update_faults(volume);
         }
+        self.advance_returns(volume);
         for holder in &mut volume.replicas[..REPLICA_COUNT] {
             self.update_holder_status(volume.id, holder);
         }
+        self.mark_overlapping_absences(volume);
         self.advance_repairs(volume);
         self.update_standbys(volume);
         if self.is_version1() {
@@ -86,6 +89,7 @@ impl Transition<'_> {
     pub(crate) fn find_suspension_reason(&self, replica: &Replica) -> Option<SuspensionReason> {
         let operator = self.get_operator(&replica.operator_id);
         (operator.is_expelled.then_some(SuspensionReason::BadChunk))
+            .or_else(|| self.find_absence_reason(replica))
             .or(operator.is_suspended.then_some(SuspensionReason::OperatorSilent))
             .or(replica.fault)
             .or(replica.has_overdue_obligation().then_some(SuspensionReason::MissedAudit))
@@ -98,8 +102,8 @@ impl Transition<'_> {
             (Some(reason), _) => {
                 self.outcomes.push(Outcome::CopySuspended { volume_id, operator_id, reason });
                 // A late visit lengthens neither the grace period nor the wait for a spare.
-                let start_ms = self.get_operator(&operator_id).suspension_ms;
-                let is_backdated = reason == SuspensionReason::OperatorSilent && start_ms > 0;
+                let Operator { is_suspended, suspension_ms: start_ms, .. } = *self.get_operator(&operator_id);
+                let is_backdated = is_suspended && reason != SuspensionReason::BadChunk && start_ms > 0;
                 ReplicaStatus::Suspended { reason, since_ms: if is_backdated { start_ms } else { self.now_ms() } }
             }
             (None, ReplicaStatus::Unresponsive) if !self.state.rules().defers_volume_visits => holder.status,

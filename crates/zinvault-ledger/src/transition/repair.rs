@@ -144,7 +144,7 @@ impl Transition<'_> {
         volume.holders().iter().position(|holder| {
             let is_in_grace = holder.find_grace_end_ms(self.parameters).is_some_and(|end_ms| self.now_ms() < end_ms)
                 && !self.is_disruptive(self.get_operator(&holder.operator_id));
-            !(holder.is_in_good_standing() || has_grace && is_in_grace)
+            !(holder.is_in_good_standing() || has_grace && is_in_grace || self.is_position_reserved(volume, holder))
         })
     }
 
@@ -155,6 +155,7 @@ impl Transition<'_> {
         let (operator_id, replaced_id) = (holder.operator_id, replaced.operator_id);
         if let ReplicaStatus::Suspended { reason, .. } = replaced.status
             && !matches!(reason, SuspensionReason::OperatorSilent | SuspensionReason::Lost)
+            && !replaced.is_in_maintenance()
         {
             self.start_probation(&replaced_id);
         }

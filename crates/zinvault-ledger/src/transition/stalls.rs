@@ -103,14 +103,19 @@ impl Transition<'_> {
     /// Counts the volume as full in its holders' queue positions, so that giving it up buys no further draw, and
     /// freezes one slot for each entry of `blamed_ids`.
     fn charge_for_lost_volume(&mut self, volume: &Volume, blamed_ids: &[OperatorId]) {
+        self.charge_unused_bytes(volume, &volume.holder_ids());
+        blamed_ids.iter().for_each(|operator_id| self.freeze_slot(operator_id));
+    }
+
+    /// Advances the queue positions of `operator_ids` by the bytes that the volume could still have taken.
+    pub(super) fn charge_unused_bytes(&mut self, volume: &Volume, operator_ids: &[OperatorId]) {
         let unused_bytes =
             self.parameters.volume_bytes - self.parameters.compute_counted_bytes(volume.prefix.chunk_count);
-        for holder_id in volume.holder_ids() {
-            let holder = self.get_operator_mut(&holder_id);
-            let distance = compute_queue_distance(unused_bytes, holder.active_capacity_bytes);
-            holder.queue_position = holder.queue_position.saturating_add(distance);
+        for operator_id in operator_ids {
+            let operator = self.get_operator_mut(operator_id);
+            let distance = compute_queue_distance(unused_bytes, operator.active_capacity_bytes);
+            operator.queue_position = operator.queue_position.saturating_add(distance);
         }
-        blamed_ids.iter().for_each(|operator_id| self.freeze_slot(operator_id));
     }
 
     /// Slots that are frozen together thaw together. The duration doubles after a recent freeze.

@@ -167,7 +167,8 @@ impl Transition<'_> {
         let current_ids = Vec::from_iter(volume.list_current_standbys().map(|standby| standby.operator_id));
         for operator_id in current_ids {
             let is_usable = |operator: &Operator| {
-                !self.is_unresponsive(operator) && operator.probation_end_ms <= self.now_ms() && !operator.is_disk_full
+                let is_available = !operator.is_disk_full && operator.maintenance.is_none();
+                !self.is_unresponsive(operator) && operator.probation_end_ms <= self.now_ms() && is_available
             };
             // After a stall the replacements are drawn, so that a standby cannot take the repair again.
             if volume.needs_repairer()

@@ -6,6 +6,7 @@ mod archive_limit;
 mod capacity;
 mod disruptions;
 mod groups;
+mod maintenance;
 mod placement;
 mod random_faults;
 mod replacements;

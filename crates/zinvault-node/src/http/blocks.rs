@@ -176,6 +176,8 @@ fn describe_account_record(batch: &Batch) -> Option<RecordDocument<'_>> {
         AccountAction::ApproveChanges { operator_id, .. } => ("approval", Some(operator_id)),
         AccountAction::WithdrawApproval { operator_id, .. } => ("approval_withdrawal", Some(operator_id)),
         AccountAction::ExitOperator { operator_id } => ("operator_exit", Some(operator_id)),
+        AccountAction::StartMaintenance { operator_id, .. } => ("maintenance_start", Some(operator_id)),
+        AccountAction::EndMaintenance { operator_id } => ("maintenance_end", Some(operator_id)),
         AccountAction::Withdraw { .. }
         | AccountAction::DemandAudit(_)
         | AccountAction::RegisterOperator { .. }

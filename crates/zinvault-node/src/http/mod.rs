@@ -26,6 +26,7 @@ use crate::{NodeContext, run_blocking};
 
 /// A gateway uses one connection for each upload in flight.
 const MAX_CONNECTION_COUNT: usize = 16_384;
+const MAX_PRIVATE_CONNECTION_COUNT: usize = 64;
 
 /// Serves `router` with at most a quarter of the process's file descriptors.
 pub(crate) async fn serve_http(
@@ -58,15 +59,29 @@ pub(crate) fn add_archive_room_header(router: Router, context: Arc<NodeContext>)
     }))
 }
 
-/// Builds the routes for status, blocks, metrics and record submission, and the response to unknown paths.
-pub(crate) fn build_router(context: &Arc<NodeContext>) -> Router {
+/// Adds the routes for monitoring to the public `router`, and serves them on `private_listener` if there is one.
+pub(crate) fn add_monitoring(
+    context: &Arc<NodeContext>,
+    router: Router,
+    private_listener: Option<TcpListener>,
+) -> Router {
     let network_metrics = Arc::new(status::NetworkMetrics::register(&context.metrics));
+    let probes = Router::new().route("/healthz", get("ok\n")).route("/readyz", get(status::get_readiness));
+    let all_routes =
+        probes.clone().route("/metrics", get(move |context| status::get_metrics(context, network_metrics)));
+    let [probes, all_routes] = [probes, all_routes].map(|routes| routes.with_state(context.clone()));
+    let Some(listener) = private_listener else { return router.merge(all_routes) };
+    context.spawn_service("private http", async move {
+        match HttpServer::new(MAX_PRIVATE_CONNECTION_COUNT).serve(&listener, all_routes).await {}
+    });
+    router.merge(probes)
+}
+
+/// Builds the routes for status, blocks and record submission, and the response to unknown paths.
+pub(crate) fn build_router(context: &Arc<NodeContext>) -> Router {
     Router::new()
         .route(STATUS_PATH, get(status::get_status))
-        .route("/healthz", get("ok\n"))
-        .route("/readyz", get(status::get_readiness))
         .route("/v1/blocks/{height}", get(blocks::get_block))
-        .route("/metrics", get(move |context| status::get_metrics(context, network_metrics)))
         .route_request(submit_record)
         .route_request(get_upload_order)
         .fallback(reject_unknown_route)

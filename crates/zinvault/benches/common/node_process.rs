@@ -53,6 +53,7 @@ impl NodeProcess {
             role,
             operator_id: None,
             http_listen,
+            private_listen: None,
             p2p: PeerConfig {
                 bootstrap: bootstrap.into_iter().map(|address| address.to_string()).collect(),
                 ..PeerConfig::new(p2p_listen)

@@ -1,25 +1,31 @@
 //! `zinvault operator`. Only `describe` reads the node's key; the owner's key signs the rest, on any machine.
 
+mod earnings;
+mod maintenance;
+mod status;
+
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
+use zinvault_client::config::ClientConfig;
 use zinvault_client::key_file::read_key_file;
-use zinvault_client::{Client, DeclaredFields, Network};
+use zinvault_client::{AccountKey, Client, Network};
 use zinvault_ledger::crypto::{PublicKey, Signature};
 use zinvault_ledger::declaration::{Declaration, validate_declared_text};
 use zinvault_ledger::genesis::Founder;
 use zinvault_ledger::ids::{AccountId, OperatorId};
-use zinvault_ledger::operator::{Membership, Operator, OperatorProfile};
+use zinvault_ledger::operator::{Operator, OperatorProfile};
 use zinvault_ledger::records::{AccountAction, ProvenKeys};
 
+use self::status::Roster;
 use super::{
     ConfigArguments, check_public_key, parse_public_key, read_json_file, submit_action, submit_built_action,
     write_json_file,
 };
-use crate::output::{Output, format_declaration};
+use crate::output::Output;
 use crate::process::run_async;
 
 #[derive(clap::Subcommand)]
@@ -33,8 +39,12 @@ pub enum Command {
         #[command(flatten)]
         config: ConfigArguments,
     },
-    /// Show an operator's standing, usage, earnings and audit results.
-    Status(Target),
+    /// Show an operator's standing, usage, earnings and audit results, and why it gets no new work.
+    Status(OwnTarget),
+    /// List an operator's earnings and fees by month.
+    Earnings(earnings::Arguments),
+    /// Announce that the node will be down, and wait until it may stop without delaying a receipt or losing its copies.
+    Maintenance(maintenance::Arguments),
     /// List all operators with their owners, standing, and declared names, sites and regions.
     List(ConfigArguments),
     /// Change an operator's addresses, capacity, sealing rate, name, site or region. More capacity raises the bond.
@@ -55,6 +65,33 @@ pub struct Target {
     operator_id: OperatorId,
     #[command(flatten)]
     config: ConfigArguments,
+}
+
+/// A [`Target`] that may be left out.
+#[derive(clap::Args)]
+pub struct OwnTarget {
+    /// By default, the only operator that the configured account owns.
+    operator_id: Option<OperatorId>,
+    #[command(flatten)]
+    config: ConfigArguments,
+}
+
+impl OwnTarget {
+    async fn resolve_id(&self, client: &Client, config: &ClientConfig) -> Result<OperatorId> {
+        if let Some(operator_id) = self.operator_id {
+            return Ok(operator_id);
+        }
+        let owner_id = AccountKey::from_config(config).context("without OPERATOR_ID, the owner's key is needed")?.id;
+        let mut operators = client.list_operators().await?;
+        operators.retain(|operator| operator.owner_id == owner_id);
+        match &operators[..] {
+            [operator] => Ok(operator.id),
+            _ => bail!(
+                "account {owner_id} owns {} operators, so pass an OPERATOR_ID from `operator list`",
+                operators.len()
+            ),
+        }
+    }
 }
 
 #[derive(clap::Args)]
@@ -181,8 +218,14 @@ fn parse_url(text: &str) -> Result<String> {
 pub fn run(command: Command, output: Output) -> Result<()> {
     let (action, target) = match command {
         Command::Describe(arguments) => return write_description(arguments, output),
-        Command::Status(target) => return print_status(&fetch_operator(&target)?, output),
-        Command::List(config) => return print_operators(&config, output),
+        Command::Status(target) => return print_status(&target, output),
+        Command::Earnings(arguments) => return run_async(earnings::run(arguments, output)),
+        Command::Maintenance(arguments) => return run_async(maintenance::run(arguments, output)),
+        Command::List(config) => {
+            return run_async(
+                config.run_with_client(async |client, _| Roster::fetch(client).await?.print_operators(output)),
+            );
+        }
         Command::Register { description, config } => {
             let (keys, Founder { profile, declaration, .. }) = read_description(&description)?;
             let operator_id = OperatorId::from_first_key(&keys.keys.signing_key);
@@ -200,7 +243,7 @@ pub fn run(command: Command, output: Output) -> Result<()> {
         Command::Exit(target) => (AccountAction::ExitOperator { operator_id: target.operator_id }, target),
     };
     submit_action(&target.config, action)?;
-    print_status(&fetch_operator(&target)?, output)
+    print_status(&OwnTarget { operator_id: Some(target.operator_id), config: target.config }, output)
 }
 
 /// The record replaces the whole profile, so each attempt takes the other fields from the current one.
@@ -228,7 +271,7 @@ fn update_profile(arguments: UpdateArguments, output: Output) -> Result<()> {
             },
         })
     })?;
-    print_status(&fetch_operator(&target)?, output)
+    print_status(&OwnTarget { operator_id: Some(target.operator_id), config: target.config }, output)
 }
 
 fn write_description(arguments: DescribeArguments, output: Output) -> Result<()> {
@@ -271,69 +314,13 @@ fn read_description(path: &Path) -> Result<(ProvenKeys, Founder)> {
     Ok((ProvenKeys { keys: operator.keys, signature }, operator))
 }
 
-fn fetch_operator(Target { operator_id, config }: &Target) -> Result<Operator> {
-    run_async(config.run_with_client(async |client, _| get_registered_operator(client, *operator_id).await))
+fn print_status(target: &OwnTarget, output: Output) -> Result<()> {
+    run_async(target.config.run_with_client(async |client, config| {
+        let operator = get_registered_operator(client, target.resolve_id(client, config).await?).await?;
+        Roster::fetch(client).await?.print_status(&operator, output)
+    }))
 }
 
 async fn get_registered_operator(client: &Client, operator_id: OperatorId) -> Result<Operator> {
     client.get_operator(operator_id).await?.with_context(|| format!("operator {operator_id} is not on the ledger"))
-}
-
-fn get_membership_name(operator: &Operator) -> &'static str {
-    match operator.membership {
-        Membership::Active => "active",
-        Membership::Draining => "draining",
-        Membership::Unbonding { .. } => "unbonding",
-    }
-}
-
-/// Prints one line for each operator. Its JSON form has the fields of `status`.
-fn print_operators(config: &ConfigArguments, output: Output) -> Result<()> {
-    let operators = run_async(config.run_with_client(async |client, _| Ok(client.list_operators().await?)))?;
-    for operator in &operators {
-        let standing = if operator.is_suspended { "suspended" } else { get_membership_name(operator) };
-        let (owner_id, capacity) =
-            (operator.owner_id.to_string(), ByteSize(operator.active_capacity_bytes).to_string());
-        let declared = format_declaration(&(&operator.declaration).into());
-        let text = format!("{}  {standing:9}  {capacity:>10}  owner {owner_id:.16}{declared}", operator.id);
-        output.print_result(&serde_json::Value::from_iter(list_fields(operator)), text)?;
-    }
-    Ok(())
-}
-
-fn list_fields(operator: &Operator) -> Vec<(&'static str, serde_json::Value)> {
-    let DeclaredFields { name, site, region } = (&operator.declaration).into();
-    vec![
-        ("operator_id", json!(operator.id)),
-        ("owner_id", json!(operator.owner_id)),
-        ("name", json!(name)),
-        ("site", json!(site)),
-        ("region", json!(region)),
-        ("signing_key", json!(operator.keys.signing_key)),
-        ("membership", json!(get_membership_name(operator))),
-        ("suspended", json!(operator.is_suspended)),
-        ("disk_full", json!(operator.is_disk_full)),
-        ("p2p_address", json!(operator.profile.p2p_address)),
-        ("url", json!(operator.profile.url)),
-        ("sealing_rate", json!(operator.profile.sealing_rate)),
-        ("tested_sealing_rate", json!(operator.tested_sealing_rate)),
-        ("capacity_bytes", json!(operator.profile.capacity_bytes)),
-        ("active_capacity_bytes", json!(operator.active_capacity_bytes)),
-        ("sealed_bytes", json!(operator.usage.sealed_bytes)),
-        ("backlog_bytes", json!(operator.usage.backlog_bytes)),
-        ("bond", json!(operator.bond)),
-        ("storage_earnings", json!(operator.storage_earnings)),
-        ("block_earnings", json!(operator.block_earnings)),
-        ("passed_audit_count", json!(operator.passed_audit_count)),
-        ("failed_audit_count", json!(operator.failed_audit_count)),
-        ("stored_ppm", json!(operator.storage_estimate.stored_ppm)),
-        ("long_term_stored_ppm", json!(operator.long_term_estimate.get_stored_ppm())),
-    ]
-}
-
-fn print_status(operator: &Operator, output: Output) -> Result<()> {
-    let fields = list_fields(operator);
-    // Values stay in JSON form, which escapes control characters in the addresses that the operator chose.
-    let text = Vec::from_iter(fields.iter().map(|(name, value)| format!("{name:23}{value}"))).join("\n");
-    output.print_result(&serde_json::Value::from_iter(fields), text)
 }
