@@ -9,6 +9,6 @@ cd "$(dirname "$0")/.."
 name=$("$binary" --version | tr ' ' -)-$(uname -m)
 mkdir -p "dist/$name"
 install "$binary" "dist/$name/zinvault"
-cp -r README.md CHANGELOG.md LICENSE docs journal deploy "dist/$name"
+cp -r README.md CHANGELOG.md LICENSE docs journal deploy vectors "dist/$name"
 tar -czf "dist/$name.tar.gz" -C dist --remove-files "$name"
 echo "dist/$name.tar.gz"

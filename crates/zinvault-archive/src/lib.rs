@@ -45,6 +45,10 @@ use zinvault_client::run_blocking;
 use zinvault_client::wire::{ErrorCode, SEGMENT_LENGTH, WireError};
 use zinvault_client::{AccountKey, Client, ClientError};
 
+/// The default time that a small file may wait for its receipt: one hour at production timing.
+pub const DEFAULT_TIMEOUT_TIME_UNITS: u32 = 360;
+pub const DEFAULT_RECEIPT_DIRECTORY: &str = "zinvault-receipts";
+
 /// Bounds the memory of the files that are being downloaded or written, beside the segments that are fetched ahead.
 const MAX_DOWNLOAD_BYTES: u32 = 128 << 20;
 /// What a file of several segments counts against that. It also bounds the number of open files.

@@ -17,14 +17,18 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
 use zinvault_catalog::{Catalog, CatalogClient, PendingWrite};
+use zinvault_client::config::ClientConfig;
 use zinvault_client::receipt::{Receipt, ReceiptForm};
-use zinvault_client::{ClientError, UploadRequest};
+use zinvault_client::{ClientError, Network, UploadRequest};
 
 use self::listing::{FILES_PER_WRITE, SavedFile};
 use super::naming::{build_root, has_other_shape, select_roots};
 use super::put_progress::FileProgress;
 use super::scan::{Root, Scan, ScanTotals, ScannedContent, ScannedFile};
-use super::{Archive, ArchiveError, ArchivePath, IoContext, Privacy, PutProgress, run_blocking};
+use super::stable_file::QUIET_PERIOD;
+use super::{
+    Archive, ArchiveError, ArchivePath, DEFAULT_TIMEOUT_TIME_UNITS, IoContext, Privacy, PutProgress, run_blocking,
+};
 
 /// Bounds the memory of a run. It allows 120,000 files a minute with receipts after 12 s, and 17,000 after 82 s.
 const MAX_PENDING_FILES: usize = 24_000;
@@ -48,6 +52,22 @@ pub struct PutOptions {
     /// The client's own key file and data directory. They and the receipt directory are never stored.
     pub excluded_paths: Vec<PathBuf>,
     pub privacy: Privacy,
+    /// How long a file must be unchanged to count as complete.
+    pub quiet_period: Duration,
+}
+
+impl PutOptions {
+    /// Returns the defaults of `zinvault put`.
+    pub fn from_config(config: &ClientConfig, network: &Network) -> Self {
+        Self {
+            store_manifest: true,
+            root_name: None,
+            timeout: DEFAULT_TIMEOUT_TIME_UNITS * network.time_unit(),
+            excluded_paths: config.key_file.iter().chain(&config.data_dir).cloned().collect(),
+            privacy: Privacy { prefixes: config.encrypt_prefixes.clone(), ..Privacy::default() },
+            quiet_period: QUIET_PERIOD,
+        }
+    }
 }
 
 /// A file with its saved receipt.
@@ -164,7 +184,8 @@ impl Archive {
     ) -> Result<(Arc<Scan>, ScanTotals), ArchiveError> {
         let excluded_paths = [&options.excluded_paths[..], &[self.receipts.directory().to_owned()]].concat();
         let catalog_directory = self.client.get_catalog_directory(&self.account.id);
-        let (scan, view) = (Scan::new(&excluded_paths, self.client.network()), self.catalog()?.fetch_view().await?);
+        let (mut scan, view) = (Scan::new(&excluded_paths, self.client.network()), self.catalog()?.fetch_view().await?);
+        scan.quiet_period = options.quiet_period;
         let root_paths = scan.remove_excluded_paths(paths, catalog_directory.as_deref().and_then(Path::parent));
         let roots = match &options.root_name {
             None if options.store_manifest => select_roots(&scan, &root_paths, &view).await?,

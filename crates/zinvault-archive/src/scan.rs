@@ -7,6 +7,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use futures::{FutureExt, Stream, StreamExt};
 use walkdir::WalkDir;
@@ -19,7 +20,7 @@ use zinvault_client::{Content, FileDigest, Network};
 use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::{Credits, FileId};
 
-use super::stable_file::hash_stable_file;
+use super::stable_file::{QUIET_PERIOD, hash_stable_file};
 use super::{
     Archive, ArchiveError, ArchivePath, IoContext, MAX_CONCURRENT_LOOKUPS, Privacy, ReceiptStore, run_blocking,
 };
@@ -75,6 +76,7 @@ pub(super) struct Scan {
     excluded_files: Vec<(u64, u64)>,
     pub network: Network,
     pub privacy: Privacy,
+    pub quiet_period: Duration,
     /// The account's current secret, and then its former ones. Empty if no file is private.
     pub secrets: Arc<[AccountSecret]>,
 }
@@ -123,7 +125,14 @@ impl Scan {
     pub fn new(excluded_paths: &[PathBuf], network: &Network) -> Self {
         let excluded_files = excluded_paths.iter().filter_map(|path| Some(get_identity(&path.metadata().ok()?)));
         let (excluded_files, privacy) = (excluded_files.collect(), Privacy::default());
-        Self { roots: Vec::new(), excluded_files, network: network.clone(), privacy, secrets: Arc::default() }
+        Self {
+            roots: Vec::new(),
+            excluded_files,
+            network: network.clone(),
+            privacy,
+            quiet_period: QUIET_PERIOD,
+            secrets: Arc::default(),
+        }
     }
 
     /// Returns `paths` without the excluded ones and those in `private_directory`, of which it warns.
@@ -143,6 +152,7 @@ impl Scan {
     pub fn with_roots(&self, roots: Vec<Root>) -> Self {
         let roots = roots.into_iter().map(Arc::new).collect();
         Self {
+            quiet_period: self.quiet_period,
             roots,
             excluded_files: self.excluded_files.clone(),
             network: self.network.clone(),
@@ -173,11 +183,13 @@ impl Scan {
     pub fn hash_files(self: Arc<Self>, archive: &Archive) -> impl Stream<Item = ScannedFile> + Unpin + use<> {
         let (archive, receipts, secrets) = (archive.clone(), archive.receipts.clone(), self.secrets.clone());
         let lookup_count = if secrets.len() > 1 { MAX_CONCURRENT_LOOKUPS } else { 1 };
+        let quiet_period = self.quiet_period;
         let start_hash = move |file: WalkedFile| {
             let (receipts, secrets) = (receipts.clone(), secrets.clone());
             run_blocking(move || {
                 let WalkedFile { path, archive_path, is_private, is_root, root, .. } = file;
-                (hash_file(&path, archive_path, is_private.then_some(&*secrets), &receipts), path, is_root, root)
+                let secrets = is_private.then_some(&*secrets);
+                (hash_file(&path, quiet_period, archive_path, secrets, &receipts), path, is_root, root)
             })
         };
         let select_content = move |(candidates, path, is_root, root): (Result<_, _>, _, _, _)| {
@@ -238,12 +250,13 @@ impl Scan {
 /// Returns the file as it is stored in public, or else under each of `secrets`.
 fn hash_file(
     path: &Path,
+    quiet_period: Duration,
     archive_path: io::Result<ArchivePath>,
     secrets: Option<&[AccountSecret]>,
     receipts: &ReceiptStore,
 ) -> Result<Vec<ScannedContent>, ArchiveError> {
     let archive_path = archive_path.with_path("store", path)?;
-    let (digest, version) = hash_stable_file(path).with_path("store", path)?;
+    let (digest, version) = hash_stable_file(path, quiet_period).with_path("store", path)?;
     let local_file = Plaintext { digest, content: Content::VersionedFile { path: path.into(), version } };
     let describe_content = |(digest, content): (FileDigest, Content)| {
         let (receipt, now_ms) = (receipts.find_first_receipt(&digest.file_id), get_current_time_ms());

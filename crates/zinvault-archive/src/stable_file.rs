@@ -9,8 +9,8 @@ use std::time::Duration;
 use zinvault_client::time::get_current_time_ms;
 use zinvault_client::{FileDigest, FileHasher, FileVersion, SecretScanner};
 
-/// A file counts as complete once it has not changed for this long.
-const QUIET_PERIOD_MS: i64 = 2000;
+/// By default, a file counts as complete once it has not changed for this long.
+pub(super) const QUIET_PERIOD: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 struct Inspection(FileHasher, SecretScanner);
@@ -26,8 +26,8 @@ impl Write for Inspection {
     }
 }
 
-/// Blocks the thread, for a new file until its quiet period has passed.
-pub(super) fn hash_stable_file(path: &Path) -> io::Result<(FileDigest, FileVersion)> {
+/// Blocks the thread, for a new file until `quiet_period` has passed.
+pub(super) fn hash_stable_file(path: &Path, quiet_period: Duration) -> io::Result<(FileDigest, FileVersion)> {
     let (file, mut inspection) = (File::open(path)?, Inspection::default());
     let metadata = file.metadata()?;
     io::copy(&mut BufReader::with_capacity(64 << 10, file), &mut inspection)?;
@@ -35,8 +35,8 @@ pub(super) fn hash_stable_file(path: &Path) -> io::Result<(FileDigest, FileVersi
 
     let age_ms = get_current_time_ms() as i64 - (metadata.ctime() * 1000 + metadata.ctime_nsec() / 1_000_000);
     // A file server's clock may be far ahead, and then says nothing about the age.
-    if age_ms.abs() < QUIET_PERIOD_MS {
-        std::thread::sleep(Duration::from_millis(QUIET_PERIOD_MS.abs_diff(age_ms.max(0))));
+    if Duration::from_millis(age_ms.unsigned_abs()) < quiet_period {
+        std::thread::sleep(quiet_period - Duration::from_millis(age_ms.max(0).unsigned_abs()));
     }
     let version = FileVersion::from(&metadata);
     if version.is_outdated(path) {
@@ -53,12 +53,12 @@ mod tests {
     fn file_is_refused_while_its_writer_pauses_and_accepted_when_it_is_quiet() {
         let mut file = tempfile::NamedTempFile::new().unwrap();
         let path = file.path().to_owned();
-        let hash_thread = std::thread::spawn(move || hash_stable_file(&path));
+        let hash_thread = std::thread::spawn(move || hash_stable_file(&path, QUIET_PERIOD));
         while !hash_thread.is_finished() {
             file.write_all(b"page").unwrap();
             std::thread::sleep(Duration::from_millis(300));
         }
         assert!(hash_thread.join().unwrap().unwrap_err().to_string().contains("still being written"));
-        assert_eq!(hash_stable_file(file.path()).unwrap().0, FileDigest::from_file(file.path()).unwrap());
+        assert_eq!(hash_stable_file(file.path(), QUIET_PERIOD).unwrap().0, FileDigest::from_file(file.path()).unwrap());
     }
 }

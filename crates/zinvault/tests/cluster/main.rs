@@ -34,6 +34,7 @@ mod placement;
 mod private_files;
 mod pruning;
 mod put_races;
+mod python_package;
 mod records_office;
 mod repair;
 mod restart;

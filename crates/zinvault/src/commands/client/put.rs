@@ -51,16 +51,13 @@ pub async fn put_files(arguments: Arguments, output: Output) -> Result<()> {
     let root_name = root_name.transpose().context("invalid value of --as")?;
     archive
         .run_with_archive(async |archive, config| {
+            let defaults = PutOptions::from_config(config, archive.client.network());
             let options = PutOptions {
                 store_manifest: !no_manifest,
                 root_name,
                 timeout: payment.get_timeout(&archive.client),
-                excluded_paths: config.key_file.iter().chain(&config.data_dir).cloned().collect(),
-                privacy: Privacy {
-                    encrypts_all: encrypt,
-                    prefixes: config.encrypt_prefixes.clone(),
-                    allows_public: allow_public,
-                },
+                privacy: Privacy { encrypts_all: encrypt, allows_public: allow_public, ..defaults.privacy },
+                ..defaults
             };
             if payment.dry_run {
                 print_quote(archive, &paths, &options, output).await

@@ -5,15 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use zinvault_archive::Archive;
+use zinvault_archive::{Archive, DEFAULT_RECEIPT_DIRECTORY, DEFAULT_TIMEOUT_TIME_UNITS};
 use zinvault_catalog::{Catalog, CatalogClient, View, fetch_manifest_view};
 use zinvault_client::config::ClientConfig;
 use zinvault_client::{AccountKey, Client};
 use zinvault_ledger::ids::FileId;
-
-/// The default time that a small file may wait for its receipt: one hour at production timing.
-const DEFAULT_TIMEOUT_BLOCK_COUNT: u32 = 360;
-const DEFAULT_RECEIPT_DIRECTORY: &str = "zinvault-receipts";
 
 #[derive(clap::Args)]
 pub struct ConfigArguments {
@@ -132,6 +128,6 @@ pub struct PaymentArguments {
 impl PaymentArguments {
     /// Returns the timeout of a small file.
     pub fn get_timeout(&self, client: &Client) -> Duration {
-        self.timeout.unwrap_or(DEFAULT_TIMEOUT_BLOCK_COUNT * client.network().time_unit())
+        self.timeout.unwrap_or(DEFAULT_TIMEOUT_TIME_UNITS * client.network().time_unit())
     }
 }
