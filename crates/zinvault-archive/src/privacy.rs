@@ -9,7 +9,7 @@ use zinvault_client::{ClientError, Content, FileDigest, FileReader};
 
 use super::naming::build_root;
 use super::scan::{Root, Scan, ScannedContent};
-use super::{Archive, ArchiveError};
+use super::{Archive, ArchiveError, PutOptions};
 
 /// Which files a `put` encrypts.
 #[derive(Debug, Clone, Default)]
@@ -56,18 +56,20 @@ pub fn hash_plaintext(path: &Path) -> io::Result<Plaintext> {
 }
 
 impl Archive {
-    /// Makes `scan` encrypt what `privacy` selects, after checking its roots against `view`.
+    /// Makes `scan` encrypt what `options` select, after checking its roots against `view`.
     pub(super) async fn apply_privacy(
         &self,
         mut scan: Scan,
-        privacy: &Privacy,
+        options: &PutOptions,
         view: &View,
     ) -> Result<Scan, ArchiveError> {
+        let mut privacy = options.privacy.clone();
+        privacy.encrypts_all |= !options.store_manifest && has_private_prefix(&privacy.prefixes, b"");
         for root in &scan.roots {
             privacy.check_root(root, view).await?;
         }
         if privacy.encrypts_all || !privacy.prefixes.is_empty() {
-            (scan.privacy, scan.secrets) = (privacy.clone(), self.catalog()?.fetch_secrets().await?.into());
+            (scan.privacy, scan.secrets) = (privacy, self.catalog()?.fetch_secrets().await?.into());
         }
         Ok(scan)
     }

@@ -191,7 +191,7 @@ impl Archive {
             None if options.store_manifest => select_roots(&scan, &root_paths, &view).await?,
             name => root_paths.iter().map(|path| build_root(path, name.clone())).collect::<Result<_, _>>()?,
         };
-        let scan = Arc::new(self.apply_privacy(scan.with_roots(roots), &options.privacy, &view).await?);
+        let scan = Arc::new(self.apply_privacy(scan.with_roots(roots), options, &view).await?);
         let totals = scan.clone().compute_totals().await;
         if totals.file_count == 0 {
             return Err(ArchiveError::NoFiles { paths: paths.to_vec() });

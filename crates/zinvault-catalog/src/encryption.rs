@@ -7,7 +7,7 @@ use zinvault_client::{ClientError, FileDigest, run_blocking};
 use zinvault_ledger::ids::{AccountId, FileId};
 
 use crate::time::get_current_time_ms;
-use crate::{Attributes, Catalog, Entry, View};
+use crate::{Attributes, Catalog, Entry, PendingWrite, View};
 
 impl Attributes {
     /// The key in `headers` for the digest of a private file's plaintext. It is no S3 header.
@@ -20,6 +20,13 @@ impl Attributes {
         self.headers.remove(Self::PLAINTEXT_KEY);
         let encode_digest = |digest| BASE64.encode(borsh::to_vec(digest).expect("a Vec accepts every write"));
         self.headers.extend(plaintext.map(|digest| (Self::PLAINTEXT_KEY.into(), encode_digest(digest))));
+    }
+}
+
+impl PendingWrite {
+    /// Like [`Attributes::set_plaintext`], for the write's naming. Call it before the write is sent.
+    pub fn set_plaintext(&mut self, plaintext: Option<&FileDigest>) {
+        self.entry.naming.iter_mut().for_each(|naming| naming.attributes.set_plaintext(plaintext));
     }
 }
 

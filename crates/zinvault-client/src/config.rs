@@ -103,7 +103,8 @@ impl GatewayConfig {
         let tls_files = config.tls.iter_mut().flat_map(|tls| [&mut tls.certificate_file, &mut tls.key_file]);
         resolve_paths(path, key_files.chain(tls_files).chain([&mut config.genesis, &mut config.data_dir]));
         warn_about_node_urls(&config.nodes);
-        for (index, GatewayAccount { token, key_file, .. }) in config.accounts.iter().enumerate() {
+        for (index, GatewayAccount { token, key_file, encrypt_prefixes, .. }) in config.accounts.iter().enumerate() {
+            check_encrypt_prefixes(path, format!("accounts[{index}].encrypt_prefixes"), encrypt_prefixes)?;
             // The error about the missing key file would print the token.
             if !key_file.exists() && zinvault_fs::get_parent_directory(path).join(token).is_file() {
                 let (key, problem) = (format!("accounts[{index}]"), "has the values of token and key_file swapped");
@@ -157,6 +158,9 @@ pub struct GatewayAccount {
     pub account_id: Option<AccountId>,
     /// The access key id of `token`. An account's first token has the account's id by default.
     pub s3_access_key_id: Option<String>,
+    /// Every upload of the account whose path starts with one of these is encrypted, whatever its token is.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub encrypt_prefixes: Vec<String>,
 }
 
 impl std::fmt::Debug for GatewayAccount {
@@ -217,6 +221,7 @@ mod tests {
                 key_file: "a.key".into(),
                 account_id: None,
                 s3_access_key_id: None,
+                encrypt_prefixes: Vec::new(),
             }],
         };
         write_toml_file(&path, &config).unwrap();
@@ -249,6 +254,14 @@ mod tests {
         ] {
             let message = read_gateway_error(text);
             assert!(!message.contains("7654321"), "{message}");
+        }
+    }
+
+    #[test]
+    fn prefix_that_would_match_no_path_is_refused() {
+        for prefix in ["/sealed/", "./sealed", "sealed/*", "s3://sealed/"] {
+            let text = format!("[[accounts]]\ntoken = 't'\nkey_file = 'k'\nencrypt_prefixes = ['a/', '{prefix}']");
+            assert!(read_gateway_error(&text).contains("accounts[0].encrypt_prefixes has a"), "{prefix}");
         }
     }
 

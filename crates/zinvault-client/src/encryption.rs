@@ -21,7 +21,10 @@ pub fn derive_account_secret(keyring: &Keyring) -> AccountSecret {
 }
 
 /// Returns whether `path` starts with any of the `encrypt_prefixes` of a configuration.
+///
+/// The empty path stands for an upload without a name.
 pub fn has_private_prefix(encrypt_prefixes: &[String], path: &[u8]) -> bool {
+    let path = if path.is_empty() { b"unnamed/" } else { path };
     encrypt_prefixes.iter().any(|prefix| path.starts_with(prefix.as_bytes()))
 }
 

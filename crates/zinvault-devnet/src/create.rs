@@ -204,6 +204,7 @@ fn create_gateway(layout: &Layout, settings: &Settings, index: u16, clients: &[C
     let clients = clients.iter().zip(0..=u16::MAX);
     let clients = clients.filter(|(client, _)| client.gateway_index.is_none_or(|owner| owner == usize::from(index)));
     let accounts = clients.map(|(client, client_index)| GatewayAccount {
+        encrypt_prefixes: Vec::new(),
         token: client.token.clone(),
         key_file: layout.to_config_path(settings, layout.member_directory("client", client_index).join("client.key")),
         account_id: None,

@@ -17,9 +17,16 @@ pub(crate) const QUOTE_TIMEOUT: Duration = Duration::from_secs(2);
 /// One paying account.
 pub(crate) struct Account {
     pub key: Arc<AccountKey>,
+    /// Those of all of its entries in the configuration.
+    pub encrypt_prefixes: Vec<String>,
 }
 
 impl Account {
+    /// Returns whether the configuration makes an upload to `path` private.
+    pub fn has_private_prefix(&self, path: &[u8]) -> bool {
+        zinvault_client::encryption::has_private_prefix(&self.encrypt_prefixes, path)
+    }
+
     /// Refuses an upload that the account provably cannot pay for, or that the archive has no room for. Returns `true` if only the account's earlier deal
     /// for the file prevents that.
     pub async fn check_balance(
@@ -49,9 +56,14 @@ impl Accounts {
     /// Reads every key file. Several entries may have one account.
     pub fn read_keys(configs: &[GatewayAccount]) -> Result<Self, GatewayError> {
         let mut accounts = Self::default();
-        for config in configs {
-            let key = AccountKey::read_file(&config.key_file, config.account_id)?;
-            let account = (accounts.by_id.entry(key.id)).or_insert_with(|| Arc::new(Account { key }));
+        let read_key = |config: &GatewayAccount| AccountKey::read_file(&config.key_file, config.account_id);
+        let keys = configs.iter().map(read_key).collect::<Result<Vec<_>, _>>()?;
+        for key in &keys {
+            let account = accounts.by_id.entry(key.id).or_insert_with(|| {
+                let own_configs = configs.iter().zip(&keys).filter(|(_, other)| other.id == key.id);
+                let encrypt_prefixes = own_configs.flat_map(|(config, _)| config.encrypt_prefixes.clone()).collect();
+                Arc::new(Account { key: key.clone(), encrypt_prefixes })
+            });
             accounts.configured.push(account.clone());
         }
         Ok(accounts)

@@ -167,16 +167,22 @@ impl Grant {
         }
     }
 
-    /// Returns whether each upload of the token must be encrypted.
-    pub fn requires_encryption(&self) -> bool {
-        self.0.get_rights().encrypt
+    /// Returns whether the token or the account's `encrypt_prefixes` make an upload to `path` private.
+    pub fn requires_encryption(&self, path: &[u8]) -> bool {
+        self.0.get_rights().encrypt || self.has_private_prefix(path)
     }
 
-    /// Refuses a public upload of a token that requires encryption.
-    pub fn check_encryption(&self, is_encrypted: bool) -> Result<(), WireError> {
-        match self.requires_encryption() && !is_encrypted {
-            true => Err(self.0.build_refusal("may store only encrypted files, and this one would be public")),
-            false => Ok(()),
+    /// Lists the prefixes under which [`Grant::requires_encryption`] holds, as far as the token may write to them.
+    pub fn list_private_prefixes(&self) -> Vec<&str> {
+        let prefixes = self.encrypt_prefixes.iter().filter(|prefix| self.narrow_prefix(prefix.as_bytes()).is_ok());
+        if self.0.get_rights().encrypt { vec![""] } else { prefixes.map(String::as_str).collect() }
+    }
+
+    /// Returns whether an upload to `path` is private. It refuses one that `is_requested` as public but must not be.
+    pub fn select_encryption(&self, path: &[u8], is_requested: Option<bool>) -> Result<bool, WireError> {
+        match (is_requested, self.requires_encryption(path)) {
+            (Some(false), true) => Err(self.0.build_refusal("may store only an encrypted file under this name")),
+            (is_requested, is_required) => Ok(is_requested.unwrap_or(is_required)),
         }
     }
 

@@ -4,6 +4,8 @@
 mod compact_receipts;
 #[path = "../../zinvault-client/tests/mock_network/mod.rs"]
 mod mock_network;
+#[path = "http_api/private_files.rs"]
+mod private_files;
 #[path = "http_api/read_cache.rs"]
 mod read_cache;
 
@@ -43,7 +45,13 @@ impl Fixture {
         let make_account = |token: &str| {
             let key_file = directory.path().join(token);
             generate_key_file(&key_file).unwrap();
-            GatewayAccount { token: token.into(), key_file, account_id: None, s3_access_key_id: None }
+            GatewayAccount {
+                token: token.into(),
+                key_file,
+                account_id: None,
+                s3_access_key_id: None,
+                encrypt_prefixes: Vec::new(),
+            }
         };
         let config = GatewayConfig {
             sites: Vec::new(),
@@ -458,7 +466,7 @@ async fn unknown_query_keys_and_requests_for_privacy_are_refused() {
     fixture.config.sites.push(SiteConfig { name: "site".into(), manifest_id, ..SiteConfig::default() });
     fixture.restart_gateway().await;
     for query in
-        ["?private=true", "?encrypt", "?wait=false&encrypt=true", "?Name=a", "?name=a&name=b", "?wait-ms=1", "?=1"]
+        ["?private=true", "?encrypt", "?wait=false&encrypt=yes", "?Name=a", "?name=a&name=b", "?wait-ms=1", "?=1"]
     {
         expect_error(fixture.build_upload("first", query, bytes), 400, "bad_request").await;
     }

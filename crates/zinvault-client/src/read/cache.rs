@@ -90,7 +90,7 @@ pub struct ReadCache {
     segments: Cache<(FileId, u64), Bytes, SegmentWeighter>,
     fetches: SharedFetches<(FileId, FilePart, Option<AccountId>), Result<VerifiedPart, ClientError>>,
     /// Bounds the bytes of uploads that wait for their verification.
-    upload_permits: Semaphore,
+    upload_permits: Arc<Semaphore>,
     max_upload_size: u32,
     activity: Arc<Activity>,
     hit_count: AtomicU64,
@@ -113,7 +113,7 @@ impl ReadCache {
             files: Cache::new((capacity_bytes / BYTES_PER_FILE_RECORD) as usize),
             segments: Cache::with_options(options, SegmentWeighter, Default::default(), DefaultLifecycle::default()),
             fetches: SharedFetches::default(),
-            upload_permits: Semaphore::new(max_upload_size as usize),
+            upload_permits: Semaphore::new(max_upload_size as usize).into(),
             max_upload_size,
             hit_count: 0.into(),
             fetch_count: 0.into(),
@@ -291,16 +291,27 @@ impl ReadCache {
 
     /// Runs `upload`, which saves the file of `request`, and meanwhile keeps that file's bytes.
     ///
-    /// They are served only once the upload has its receipt, which never waits for them.
+    /// They are served only once the upload has its receipt, which never waits for them. `content_guard` keeps the
+    /// content readable until they are in memory.
     pub async fn cache_upload(
-        &self,
+        self: &Arc<Self>,
         request: &UploadRequest,
+        content_guard: impl Send + 'static,
         upload: Pin<&mut impl Future<Output = Result<Receipt, ClientError>>>,
     ) -> Result<Receipt, ClientError> {
-        let insertion = Box::pin(self.insert_content(&request.digest, &request.content));
-        let result = match select(upload, insertion).await {
-            Either::Left((result, _)) => result,
-            Either::Right(((), upload)) => upload.await,
+        let start_insertion = Box::pin(async {
+            let size = u32::try_from(request.digest.size).ok().filter(|size| *size <= self.max_upload_size)?;
+            let permit = self.upload_permits.clone().acquire_many_owned(size).await.ok()?;
+            let (cache, digest, content) = (self.clone(), request.digest, request.content.clone());
+            // A task, since one slow read of the disk can outlast the upload.
+            Some(tokio::spawn(async move {
+                cache.insert_content(&digest, &content).await;
+                drop((permit, content_guard));
+            }))
+        });
+        let result = match select(start_insertion, upload).await {
+            Either::Left((_, upload)) => upload.await,
+            Either::Right((result, _)) => result,
         };
         result.inspect(|receipt| {
             let DealEntry { file_id, size, expires_at_ms, .. } = *receipt.entry();
@@ -310,8 +321,6 @@ impl ReadCache {
 
     /// Keeps `content` if it matches `digest`.
     async fn insert_content(&self, digest: &FileDigest, content: &Content) {
-        let Some(size) = u32::try_from(digest.size).ok().filter(|size| *size <= self.max_upload_size) else { return };
-        let _permit = self.upload_permits.acquire_many(size).await;
         let (mut hasher, mut segments) = (blake3::Hasher::new(), Vec::new());
         for segment_index in 0..count_segments(digest.size) {
             let length = compute_segment_length(digest.size, segment_index) as usize;

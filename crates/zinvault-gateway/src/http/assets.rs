@@ -30,6 +30,7 @@ const ASSETS: &[(&str, &str, &str)] = &[
     embed_script!("main.js"),
     embed_script!("network.js"),
     embed_script!("plot.js"),
+    embed_script!("private.js"),
     embed_script!("quote.js"),
     embed_script!("result-area.js"),
     embed_script!("selection.js"),

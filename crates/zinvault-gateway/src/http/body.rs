@@ -6,11 +6,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use tokio::time::{Instant, timeout_at};
+use zinvault_client::encryption::compute_stored_size;
 use zinvault_client::wire::WireError;
 use zinvault_client::{FileDigest, FlowId, SecretScanner};
 use zinvault_ledger::ids::AccountId;
 
 use super::Services;
+use super::encryption::encrypt_body;
 use crate::admission::{Quota, Reservation};
 use crate::spool::SpoolWriter;
 use crate::uploads::{ReceivedBody, ReceivedUpload, run_blocking};
@@ -70,36 +72,48 @@ impl<'a, 'b> PartReader<'a, 'b> {
     }
 }
 
-/// Reserves all that an upload occupies, and then reads its body.
+/// Reserves all that an upload occupies, and then reads its body. With `is_private`, the result has its ciphertext.
 pub(super) async fn receive_upload(
     services: &Services,
     account_id: AccountId,
     flow_id: FlowId,
     chunks: &mut BodyChunks<'_>,
     declared_size: Option<u64>,
+    is_private: bool,
 ) -> Result<ReceivedUpload, WireError> {
-    services.uploads.check_file_size(declared_size.unwrap_or(0))?;
-    let mut admission = services.uploads.admit_upload(account_id, flow_id, declared_size.unwrap_or(0))?;
+    // The spool's usage is public, so it never counts a plaintext's exact size.
+    let to_stored_size = if is_private { compute_stored_size } else { std::convert::identity };
+    services.uploads.check_file_size(to_stored_size(declared_size.unwrap_or(0)))?;
+    let mut admission =
+        services.uploads.admit_upload(account_id, flow_id, to_stored_size(declared_size.unwrap_or(0)))?;
     // A body that goes to disk has one part being written while the next is read.
     let buffer_length = declared_size.unwrap_or(u64::MAX).min(2 * BUFFER_LENGTH);
     let mut reader = PartReader::new(&services.buffer_quota, account_id, chunks, buffer_length)?;
     if declared_size.is_none() {
         reader.capacity = 0;
     }
-    let (digest, body) = receive_body(services, &mut reader, &mut admission.spool_bytes).await?;
-    Ok(ReceivedUpload { digest, body, admission, buffer_bytes: reader.buffer_bytes })
+    let (mut digest, mut body) =
+        receive_body(services, &mut reader, &mut admission.spool_bytes, to_stored_size).await?;
+    let plaintext = is_private.then_some(digest);
+    if is_private {
+        (digest, body) = Box::pin(encrypt_body(services, account_id, digest, body)).await?;
+    }
+    Ok(ReceivedUpload { digest, body, plaintext, admission, buffer_bytes: reader.buffer_bytes })
 }
 
 /// Reads `body` to its end and hashes it. `spool_bytes` grows with it, for a request without `Content-Length`.
+///
+/// The bytes may be a private file's plaintext, so nothing here may send them or make them durable.
 async fn receive_body(
     services: &Services,
     body: &mut PartReader<'_, '_>,
     spool_bytes: &mut Reservation,
+    to_stored_size: fn(u64) -> u64,
 ) -> Result<(FileDigest, ReceivedBody), WireError> {
     let mut buffer = body.read_part().await?;
     let mut scanner = SecretScanner::default();
     if body.is_finished {
-        check_size(services, spool_bytes, buffer.len() as u64)?;
+        check_size(services, spool_bytes, to_stored_size(buffer.len() as u64))?;
         scanner.scan_bytes(&buffer);
         scanner.check_no_secret()?;
         return Ok((FileDigest::from_bytes(&buffer), ReceivedBody::Memory(buffer)));
@@ -109,7 +123,7 @@ async fn receive_body(
     let mut size = 0;
     while !buffer.is_empty() {
         size += buffer.len() as u64;
-        check_size(services, spool_bytes, size)?;
+        check_size(services, spool_bytes, to_stored_size(size))?;
         scanner.scan_bytes(&buffer);
         scanner.check_no_secret()?;
         (writer, buffer) = tokio::try_join!(write_part(writer, buffer), body.read_part())?;

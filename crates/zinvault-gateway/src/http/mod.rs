@@ -3,6 +3,8 @@
 mod assets;
 mod body;
 mod catalog;
+mod decryption;
+mod encryption;
 mod extract;
 mod forwarded_prefix;
 mod privacy;
@@ -89,6 +91,7 @@ impl Services {
 pub(crate) fn build_router(services: Arc<Services>) -> Router {
     Router::new()
         .route("/v1/files/{file_id}", get(read::get_file))
+        .route("/v1/files/{file_id}/key", get(decryption::get_file_key))
         .route("/v1/files/{file_id}/status", get(status::get_file_status))
         .route("/v1/files/{file_id}/history", get(status::get_file_history))
         .route("/v1/account", get(status::get_account))

@@ -1,7 +1,9 @@
-//! Refuses uploads whose headers ask for encryption or restricted access. A stored file is public and cannot be deleted.
+//! Refuses uploads whose headers ask for privacy in a way that is not implemented. A stored file cannot be deleted.
 
 use axum::http::{HeaderMap, HeaderName};
 use zinvault_client::wire::{ErrorCode, WireError};
+
+use super::decryption::FILE_KEY_HEADER;
 
 /// A header asks for privacy if any word of its name is one of these, as in `x-goog-encryption-key`.
 const WORDS: [&str; 3] = ["encrypt", "encryption", "grant"];
@@ -18,7 +20,10 @@ pub(super) fn is_privacy_header(name: &HeaderName) -> bool {
 
 /// Fails if any of `headers` asks for encryption or access control.
 pub(super) fn check_privacy_headers(headers: &HeaderMap) -> Result<(), WireError> {
-    let Some(name) = headers.keys().find(|name| is_privacy_header(name)) else { return Ok(()) };
-    let message = format!("the header {name} is not supported: every stored file is public; nothing was stored");
+    let Some(name) = headers.keys().find(|name| is_privacy_header(name) || *name == FILE_KEY_HEADER) else {
+        return Ok(());
+    };
+    let message =
+        format!("the header {name} is not supported: a file is public unless it has encrypt=true; nothing was stored");
     Err(WireError::new(ErrorCode::BadRequest, message))
 }

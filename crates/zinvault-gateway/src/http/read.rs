@@ -10,6 +10,7 @@ use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode, header}
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, TryStreamExt};
 use tokio::sync::SemaphorePermit;
+use zinvault_client::encryption::{FileKey, Trailer, is_possible_stored_size};
 use zinvault_client::receipt::Receipt;
 use zinvault_client::time::get_current_time_ms;
 use zinvault_client::wire::{ErrorCode, WireError};
@@ -17,6 +18,7 @@ use zinvault_client::{AccountKey, ClientError, FileReader, ReadCache};
 use zinvault_ledger::ids::FileId;
 
 use super::Services;
+use super::decryption::{FILE_KEY_HEADER, select_content};
 use super::extract::{FileIdParameter, authorize_owner_read};
 use super::range::{Selection, select_range};
 use crate::uploads::Upload;
@@ -47,27 +49,51 @@ pub(super) async fn get_file(
     // The file can be withheld at any time, and with a token it may be withheld already.
     let cache_control =
         HeaderValue::from_static(if account.is_some() { "private, no-cache" } else { "public, no-cache" });
-    let presentation = Presentation { cache_control, content_headers: HeaderMap::new() };
-    respond_with_file(&services, file_id, account, &method, &headers, presentation).await
+    let mut presentation = Presentation { cache_control, content_headers: HeaderMap::new() };
+    let mut file = open_requested_file(&services, file_id, account, &method, &headers).await?;
+    if is_possible_stored_size(file.reader.size()) || headers.contains_key(FILE_KEY_HEADER) {
+        file = Box::pin(select_content(&services, file, &headers, &mut presentation)).await?;
+    }
+    respond_with_file(file, &method, &headers, presentation).await
 }
 
-/// Answers a `GET` or `HEAD` with `headers`. `account` may also read its withheld deals.
-pub(super) async fn respond_with_file(
-    services: &Services,
-    file_id: FileId,
-    account: Option<Arc<AccountKey>>,
-    method: &Method,
-    headers: &HeaderMap,
-    Presentation { cache_control, content_headers }: Presentation,
-) -> Result<Response, WireError> {
-    let etag = format!("\"{file_id}\"");
-    let get_header = |name: HeaderName| headers.get(name).and_then(|value| value.to_str().ok());
+/// The result of a request's `If-Match` and `If-None-Match`.
+struct Preconditions {
+    has_other_tag: bool,
+    is_cached: bool,
+    needs_content: bool,
+}
+
+fn evaluate_preconditions(method: &Method, headers: &HeaderMap, etag: &str) -> Preconditions {
     let is_match = |tag: &str| tag == etag || tag == "*";
     let has_other_tag =
         headers.contains_key(header::IF_MATCH) && !list_members(headers, header::IF_MATCH).any(is_match);
     let is_cached = list_members(headers, header::IF_NONE_MATCH).any(|tag| is_match(tag.trim_start_matches("W/")));
-    let needs_content = method != Method::HEAD && !has_other_tag && !is_cached;
-    let file = open_file(services, file_id, account, headers, needs_content).await?;
+    Preconditions { has_other_tag, is_cached, needs_content: method != Method::HEAD && !has_other_tag && !is_cached }
+}
+
+/// Opens a file for a `GET` or `HEAD` with `headers`. `account` may also read its withheld deals.
+pub(super) async fn open_requested_file<'a>(
+    services: &'a Services,
+    file_id: FileId,
+    account: Option<Arc<AccountKey>>,
+    method: &Method,
+    headers: &HeaderMap,
+) -> Result<OpenFile<'a>, WireError> {
+    let needs_content = evaluate_preconditions(method, headers, &format!("\"{file_id}\"")).needs_content;
+    open_file(services, file_id, account, headers, needs_content).await
+}
+
+/// Answers a `GET` or `HEAD` with `headers`.
+pub(super) async fn respond_with_file(
+    file: OpenFile<'_>,
+    method: &Method,
+    headers: &HeaderMap,
+    Presentation { cache_control, content_headers }: Presentation,
+) -> Result<Response, WireError> {
+    let etag = format!("\"{}{}\"", file.file_id, if file.is_decrypted { "-plaintext" } else { "" });
+    let get_header = |name: HeaderName| headers.get(name).and_then(|value| value.to_str().ok());
+    let Preconditions { has_other_tag, is_cached, needs_content } = evaluate_preconditions(method, headers, &etag);
     let size = file.reader.size();
     if has_other_tag {
         let error = WireError::new(ErrorCode::BadRequest, format!("If-Match does not list the file's ETag {etag}"));
@@ -100,16 +126,22 @@ pub(super) async fn respond_with_file(
 /// A file that the reader may have.
 pub(super) struct OpenFile<'a> {
     services: &'a Services,
-    file_id: FileId,
-    reader: FileReader,
+    pub file_id: FileId,
+    pub reader: FileReader,
+    is_decrypted: bool,
     /// `None` until the read needs a holder.
     permit: Option<SemaphorePermit<'a>>,
 }
 
 impl OpenFile<'_> {
+    /// Returns the plaintext of the private file with `trailer`.
+    pub fn decrypt(self, key: &FileKey, trailer: &Trailer) -> Result<Self, WireError> {
+        Ok(Self { reader: self.reader.decrypt(key, trailer)?, is_decrypted: true, ..self })
+    }
+
     /// A failure of the first part can still be a status. A later one closes the connection short of the length.
     pub async fn build_body(self, range: Range<u64>) -> Result<Body, WireError> {
-        let Self { services, file_id, reader, permit } = self;
+        let Self { services, file_id, reader, permit, .. } = self;
         if let Some(bytes) = reader.find_buffered_range(range.clone()) {
             return Ok(bytes.into());
         }
@@ -147,7 +179,7 @@ pub(super) async fn open_file<'a>(
     if let Some(cache) = cache
         && let Some(reader) = cache.find_file(file_id, account.clone()).await
     {
-        return Ok(OpenFile { services, file_id, reader, permit: None });
+        return Ok(OpenFile { services, file_id, reader, is_decrypted: false, permit: None });
     }
     let permit = Some(services.read_admission.acquire_permit().await?);
     let result = match cache {
@@ -160,6 +192,6 @@ pub(super) async fn open_file<'a>(
         Err(ClientError::NotFound { .. }) if services.uploads.list_uploads(&file_id).iter().any(is_expected) => {
             Err(WireError::new(ErrorCode::Unavailable, format!("file {file_id} is not saved yet")))
         }
-        result => Ok(OpenFile { services, file_id, reader: result?, permit }),
+        result => Ok(OpenFile { services, file_id, reader: result?, is_decrypted: false, permit }),
     }
 }

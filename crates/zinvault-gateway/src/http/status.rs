@@ -63,6 +63,7 @@ pub(super) async fn get_account(
     let mut status = json!(services.client.get_account(account.key.id).await?);
     status["expiry_warning"] = services.renewal.get_account_warning(&account.key.id).into();
     status["token"] = account.get_caller().describe_token();
+    status["encrypt_prefixes"] = account.list_private_prefixes().into();
     Ok(Json(status))
 }
 

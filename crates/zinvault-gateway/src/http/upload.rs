@@ -44,11 +44,12 @@ struct Parameters {
     /// The id of the file that `name` must have now, or `none`.
     replaces: Option<String>,
     form: ReceiptForm,
+    encrypt: Option<bool>,
 }
 
 impl Default for Parameters {
     fn default() -> Self {
-        Self { wait: true, wait_ms: 50_000, name: None, replaces: None, form: ReceiptForm::Standalone }
+        Self { wait: true, wait_ms: 50_000, name: None, replaces: None, form: ReceiptForm::Standalone, encrypt: None }
     }
 }
 
@@ -112,8 +113,9 @@ async fn accept_upload(
 ) -> Result<(Option<Instant>, ReceiptForm, Submission, ListingReceiver), WireError> {
     let caller = authenticate_caller(services, headers)?;
     let parameters: Parameters = parse_query(uri)?;
-    let grant = caller.authorize_path(Scope::Write, parameters.name.as_deref().unwrap_or_default().as_bytes())?;
-    grant.check_encryption(false)?;
+    let path = parameters.name.as_deref().unwrap_or_default().as_bytes();
+    let grant = caller.authorize_path(Scope::Write, path)?;
+    let is_private = grant.select_encryption(path, parameters.encrypt)?;
     check_privacy_headers(headers)?;
     if let Some(Err(error)) = parameters.name.clone().map(|name| ArchivePath::new(name.into())) {
         return Err(WireError::new(ErrorCode::BadRequest, format!("invalid name: {error}")));
@@ -126,11 +128,14 @@ async fn accept_upload(
         return Err(build_concurrent_write_error());
     }
     // The write begins with the request, so a slow body does not let it replace a later request's.
-    let write = catalog.begin_write(Write { guard, ..build_write(parameters.name.clone(), get_content_type(headers)) });
+    let mut write =
+        catalog.begin_write(Write { guard, ..build_write(parameters.name.clone(), get_content_type(headers)) });
     let transfer_start = Instant::now();
-    let flow_id = compute_flow_id(headers, parameters.name.as_deref().unwrap_or_default().as_bytes());
+    let flow_id = compute_flow_id(headers, path);
     let received =
-        receive_upload(services, account_id, flow_id, &mut body.map_err(convert_body_error), declared_size).await?;
+        receive_upload(services, account_id, flow_id, &mut body.map_err(convert_body_error), declared_size, is_private)
+            .await?;
+    write.set_plaintext(received.plaintext.as_ref());
     if unexpected_id.is_some_and(|file_id| file_id != received.digest.file_id) {
         return Err(build_name_taken_error());
     }

@@ -99,6 +99,11 @@ impl SpoolRecord {
         Content::File { path: self.file.path.clone(), offset: self.offset }
     }
 
+    /// Returns a guard that keeps the bytes on the disk, also after the record's release.
+    pub fn hold_content(&self) -> impl Send + use<> {
+        self.file.clone()
+    }
+
     /// Durably sets the `deal_expiry` that the next start finds. Blocks the thread.
     #[cfg_attr(not(test), expect(dead_code))]
     pub fn write_deal_expiry(&self, deal_expiry: u64) -> io::Result<()> {

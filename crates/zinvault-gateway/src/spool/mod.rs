@@ -145,6 +145,11 @@ impl SpoolWriter {
         self.hasher.clone().finalize()
     }
 
+    /// Returns the file, positioned at the end of the bytes. No start resumes it, and dropping it deletes it.
+    pub fn into_temporary_file(self) -> io::Result<tempfile::NamedTempFile> {
+        self.file.into_open_file()
+    }
+
     /// Makes the upload durable.
     pub fn commit(self, header: UploadHeader) -> io::Result<SpoolRecord> {
         let (file, payload) = (self.file.into_open_file()?, codec::encode(&Entry::Upload(header.clone())));

@@ -61,6 +61,8 @@ pub(crate) enum ReceivedBody {
 pub(crate) struct ReceivedUpload {
     pub digest: FileDigest,
     pub body: ReceivedBody,
+    /// Set if `body` is the ciphertext of a private file.
+    pub plaintext: Option<FileDigest>,
     pub admission: Admission,
     pub buffer_bytes: Reservation,
 }
@@ -254,7 +256,7 @@ impl Uploads {
     pub async fn submit_upload(
         self: &Arc<Self>,
         account: &Grant,
-        ReceivedUpload { digest, body, mut admission, buffer_bytes }: ReceivedUpload,
+        ReceivedUpload { digest, body, mut admission, buffer_bytes, .. }: ReceivedUpload,
         mut listing: Listing,
         probe_timeout: Duration,
     ) -> Result<Submission, WireError> {
@@ -364,7 +366,11 @@ impl Uploads {
         if let Some(request) = &task.request {
             let result = self
                 .read_cache
-                .cache_upload(request, pin!(task.listing.upload_file(&self.client, request)))
+                .cache_upload(
+                    request,
+                    task.record.hold_content(),
+                    pin!(task.listing.upload_file(&self.client, request)),
+                )
                 .await
                 .map_err(WireError::from);
             let charge = task.listing.take_charge(&self.client, result.as_ref().ok(), Some(request));

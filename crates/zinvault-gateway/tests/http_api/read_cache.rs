@@ -35,6 +35,16 @@ impl Fixture {
         response.json::<Value>().await.unwrap()["read_cache"][name].as_u64().unwrap()
     }
 
+    /// A receipt does not wait for the cache.
+    async fn wait_for_cached_bytes(&self, byte_count: usize) {
+        let wait_for_bytes = async {
+            while self.get_cache_statistic("cached_bytes").await < byte_count as u64 {
+                sleep(Duration::from_millis(20)).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(60), wait_for_bytes).await.expect("the upload is not cached");
+    }
+
     fn list_requests_without_content(&self, bytes: &[u8]) -> [(RequestBuilder, u16); 2] {
         let path = format!("/v1/files/{}", FileDigest::from_bytes(bytes).file_id);
         [(self.build_request(Method::HEAD, &path), 200), (self.build_read(bytes, "").header("if-none-match", "*"), 304)]
@@ -45,6 +55,7 @@ impl Fixture {
 async fn uploaded_or_read_file_needs_no_holder_unless_the_request_demands_one() {
     let (mut fixture, bytes) = (start_fixture(GatewayLimits::default()).await, generate_bytes(1, 2 * MIB + 5));
     fixture.save_file(&bytes).await;
+    fixture.wait_for_cached_bytes(bytes.len()).await;
     for is_uploaded in [true, false] {
         if !is_uploaded {
             fixture.restart_gateway().await;
@@ -96,6 +107,7 @@ async fn equal_requests_share_one_fetch() {
 async fn status_and_repeated_upload_see_the_loss_of_a_cached_file() {
     let (fixture, bytes) = (start_fixture(GatewayLimits::default()).await, generate_bytes(1, 5000));
     fixture.save_file(&bytes).await;
+    fixture.wait_for_cached_bytes(bytes.len()).await;
     fixture.network.set_behavior(HOLDERS, Behavior::WrongBytes);
     fixture.expect_content(&bytes).await;
     let status: Value = expect_status(fixture.build_read(&bytes, "/status"), 200).await.json().await.unwrap();
@@ -108,6 +120,7 @@ async fn status_and_repeated_upload_see_the_loss_of_a_cached_file() {
 async fn hit_needs_orders_that_were_proven_within_two_seconds() {
     let (fixture, bytes) = (start_fixture(GatewayLimits::default()).await, generate_bytes(1, 5000));
     fixture.save_file(&bytes).await;
+    fixture.wait_for_cached_bytes(bytes.len()).await;
     fixture.expect_content(&bytes).await;
     fixture.network.set_behavior(0..OPERATOR_COUNT, Behavior::Unavailable);
     fixture.network.set_behavior([HOLDERS.start], Behavior::Syncing);

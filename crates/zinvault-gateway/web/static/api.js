@@ -14,10 +14,10 @@
  * @typedef {{file_id: string, size: number, sha256: string, account_id: string, price: number, recorded_at: string,
  *   expires_at: string, block_height: number, confirmation_depth: number, replicas: Replica[]}} Receipt
  * @typedef {{path: string, file_id: string, sha256: string, size: number, modified_at: string | null,
- *   expires_at: string | null}} ListedFile
+ *   expires_at: string | null, encrypted: boolean}} ListedFile
  * @typedef {{files: ListedFile[], next_cursor: string | null}} FilePage
  * @typedef {{price_per_file: number, price_per_byte: number, max_file_bytes: number, retention_ms: number}} Prices
- * @typedef {{token?: string, signal?: AbortSignal, body?: Blob, range?: string}} RequestOptions
+ * @typedef {{token?: string, signal?: AbortSignal, body?: Blob, range?: string, fileKey?: string}} RequestOptions
  */
 
 /** A response whose headers take longer counts as a failed connection. */
@@ -67,8 +67,12 @@ function createResponseError(status, body, retryAfter) {
  * @param {string} path
  * @param {RequestOptions} options
  */
-export async function sendRequest(path, { token, signal, body, range } = {}) {
-  const headers = { ...(token && { Authorization: `Bearer ${token}` }), ...(range && { Range: range }) };
+export async function sendRequest(path, { token, signal, body, range, fileKey } = {}) {
+  const headers = {
+    ...(token && { Authorization: `Bearer ${token}` }),
+    ...(range && { Range: range }),
+    ...(fileKey && { "Zinvault-File-Key": fileKey }),
+  };
   const timeout = new AbortController();
   const timer = setTimeout(() => timeout.abort(), RESPONSE_TIMEOUT_MS);
   const anySignal = AbortSignal.any(signal ? [signal, timeout.signal] : [timeout.signal]);
@@ -112,15 +116,16 @@ export function listFiles(query, options) {
 /**
  * Uses `XMLHttpRequest`, because `fetch` does not report the progress of a request body.
  * @param {Blob} content
- * @param {{name: string, replaces?: string}} query
+ * @param {{name: string, replaces?: string, isPrivate?: boolean}} query
  * @param {string} token
  * @param {(fraction: number) => void} reportProgress
  * @returns {Promise<Pending>}
  */
-export function sendFile(content, { name, replaces }, token, reportProgress) {
+export function sendFile(content, { name, replaces, isPrivate }, token, reportProgress) {
   return new Promise((resolve, reject) => {
     const request = new XMLHttpRequest();
-    request.open("POST", `v1/files?${new URLSearchParams({ wait: "false", name, ...(replaces && { replaces }) })}`);
+    const query = { wait: "false", name, ...(replaces && { replaces }), ...(isPrivate && { encrypt: "true" }) };
+    request.open("POST", `v1/files?${new URLSearchParams(query)}`);
     request.setRequestHeader("Authorization", `Bearer ${token}`);
     // A saved web page has a multipart type, which the gateway would take for a form.
     if (content.type.startsWith("multipart/")) request.setRequestHeader("Content-Type", "application/octet-stream");

@@ -53,6 +53,12 @@ const EXPLANATIONS = {
     "This receipt cannot be checked by itself.",
     "Part of its proof is in another file. Ask its sender for a complete receipt, or look up the file's id to download one.",
   ],
+  private_file: [
+    "This file is private.",
+    "Only the account that stored it can read it, and whoever has got its key from that account.",
+  ],
+  not_a_key: ["This file is not a key.", "Choose the key, whose name usually ends in “.key.txt”."],
+  wrong_key: ["This key is for another file.", "Each private file has its own key, and a public file needs none."],
   no_receipt_yet: ["This file has no receipt yet.", "It is still being saved. Try again in a minute."],
   invalid_file_id: [
     "This is not a file id.",

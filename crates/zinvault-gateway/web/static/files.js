@@ -14,17 +14,23 @@ const searchInput = getElement("files-search", HTMLInputElement);
 const result = new ResultArea(getElement("files-result", HTMLElement));
 
 /** @param {import("./api.js").ListedFile} file */
-function createFileRow({ file_id: fileId, path, size, modified_at: modifiedAt, expires_at: expiresAt }) {
+function createFileRow({ file_id: fileId, path, size, modified_at: modifiedAt, expires_at: expiresAt, encrypted }) {
   const facts = [
     formatSize(size),
+    encrypted && "private",
     modifiedAt && `stored ${formatDate(modifiedAt)}`,
     expiresAt && `${Date.parse(expiresAt) > Date.now() ? "paid until" : "expired"} ${formatDate(expiresAt)}`,
   ];
   const downloadResult = new ResultArea(createElement("div", { ariaLive: "polite" }));
-  const { fileButton, receiptButton } = createDownloadButtons(fileId, path, downloadResult);
+  const { fileButton, receiptButton, keyButton } = createDownloadButtons(fileId, path, downloadResult);
   const link = Object.assign(createFileLink(fileId, path), { className: "name" });
   const description = [link, createNote(facts.filter(Boolean).join(" · ")), downloadResult.element];
-  return createElement("li", {}, createElement("div", {}, ...description), createActionBar(fileButton, receiptButton));
+  return createElement(
+    "li",
+    {},
+    createElement("div", {}, ...description),
+    createActionBar(fileButton, receiptButton, ...(encrypted ? [keyButton] : [])),
+  );
 }
 
 /**

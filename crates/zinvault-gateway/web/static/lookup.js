@@ -31,8 +31,9 @@ const result = new ResultArea(getElement("lookup-result", HTMLElement));
  * @param {FileStatus} status
  * @param {ApiError | null} readError
  * @param {boolean} isOwnFile
+ * @param {boolean} isPrivate
  */
-function createVerdict(status, readError, isOwnFile) {
+function createVerdict(status, readError, isOwnFile, isPrivate) {
   if (readError?.code === "withheld" && isOwnFile) {
     const text =
       "Its history gives the reason, and its receipts stay valid. This account stored it, and can download it.";
@@ -46,6 +47,10 @@ function createVerdict(status, readError, isOwnFile) {
       ? "Store the document again to keep it."
       : "Download it now, and store it again to keep it.";
     return createNotice("warning", "The paid term of this file has ended.", advice);
+  }
+  if (isPrivate) {
+    const text = isOwnFile ? "This account can download it." : "Downloading it needs its key, or its account.";
+    return createNotice("success", "This file is saved, and it is private.", text);
   }
   if (!readError) return createNotice("success", "This file is saved, and it can be read now.", "");
   if (readError.code !== "unavailable") return createErrorNotice(readError);
@@ -100,8 +105,9 @@ async function describeFile(fileId, signal) {
     listOwnPaths(fileId, signal),
     readFirstBytes(fileId, signal).catch(toApiError),
   ]);
-  const [readError, firstBytes] = readResult instanceof ApiError ? [readResult, new Uint8Array()] : [null, readResult];
-  const verdict = createVerdict(status, readError, paths.length > 0);
+  const [readError, start] = readResult instanceof ApiError ? [readResult, null] : [null, readResult];
+  const { firstBytes, isPrivate } = start ?? { firstBytes: new Uint8Array(), isPrivate: false };
+  const verdict = createVerdict(status, readError, paths.length > 0, isPrivate);
   const fields = createFieldList({
     Name: paths.map((path) => createElement("div", {}, path)),
     Size: formatSize(status.size),
@@ -112,8 +118,9 @@ async function describeFile(fileId, signal) {
   });
   const summary = `${verdict.querySelector("p")?.textContent} ${fields.textContent}`;
   if (status.state === "pending") return { summary, buildView: () => [verdict, fields] };
-  const name = paths[0] ?? (await deriveFileName(fileId, firstBytes, signal));
-  return { summary, buildView: () => [verdict, ...createSavedView(fileId, name, fields, readError, signal)] };
+  const name = paths[0] ?? (await deriveFileName(fileId, isPrivate ? new Uint8Array() : firstBytes, signal));
+  const needsKey = isPrivate && paths.length === 0;
+  return { summary, buildView: () => [verdict, ...createSavedView(fileId, name, fields, readError, needsKey, signal)] };
 }
 
 /**
@@ -121,19 +128,22 @@ async function describeFile(fileId, signal) {
  * @param {string} name
  * @param {HTMLElement} fields
  * @param {ApiError | null} readError
+ * @param {boolean} needsKey
  * @param {AbortSignal} signal
  */
-function createSavedView(fileId, name, fields, readError, signal) {
+function createSavedView(fileId, name, fields, readError, needsKey, signal) {
   const [downloadResult, history] = [
     new ResultArea(createElement("div", {})),
     new ResultArea(createElement("div", {})),
   ];
-  const buttons = createDownloadButtons(fileId, name, downloadResult);
+  const keyInput = createElement("input", { type: "file" });
+  const keyLabels = needsKey ? [createElement("label", {}, "Key of this file ", keyInput)] : [];
+  const buttons = createDownloadButtons(fileId, name, downloadResult, keyInput);
   buttons.fileButton.className = "primary";
   buttons.fileButton.hidden = readError !== null && !(session && readError.code === "withheld");
   history.runTask("Loading the history…", () => describeHistory(fileId, readError === null, signal));
   const actions = createActionBar(buttons.fileButton, buttons.receiptButton);
-  return [actions, downloadResult.element, fields, createElement("h3", {}, "History"), history.element];
+  return [...keyLabels, actions, downloadResult.element, fields, createElement("h3", {}, "History"), history.element];
 }
 
 /**

@@ -2,6 +2,7 @@
 
 import { fetchJson, listFiles } from "./api.js";
 import { formatSize } from "./format.js";
+import { computeStoredSize, hasPrivatePrefix } from "./private.js";
 import { computeSha256 } from "./sha256.js";
 
 /** Upper bounds from "What it costs" in docs/catalog.md, in bytes. An entry's metadata is at most a content type. */
@@ -13,7 +14,8 @@ const STANDALONE_PRICE_DIVISOR = 8;
 /**
  * A file with an `objection` cannot be stored. One with a `question` is stored only after a confirmation.
  * `replaces` is the id of the file that has the name, or "none". It is absent if that is unknown.
- * @typedef {{price: number, remark?: string, question?: string, objection?: string, replaces?: string}} Quote
+ * @typedef {{price: number, remark?: string, question?: string, objection?: string, replaces?: string,
+ *   isPrivate?: boolean}} Quote
  */
 
 /**
@@ -44,13 +46,21 @@ async function isDealReused(file, prices, options) {
 /**
  * @param {File} file
  * @param {string} path
+ * @param {boolean} isMarkedPrivate
  * @param {import("./api.js").Prices} prices
  * @param {import("./api.js").RequestOptions} options
  * @returns {Promise<Quote>}
  */
-export async function quoteFile(file, path, prices, options) {
-  const price = prices.price_per_file + prices.price_per_byte * file.size;
-  if (file.size > prices.max_file_bytes) {
+export async function quoteFile(file, path, isMarkedPrivate, prices, options) {
+  const isPrivate = isMarkedPrivate || hasPrivatePrefix(path);
+  return { ...(await quoteStoredFile(file, path, isPrivate, prices, options)), isPrivate };
+}
+
+/** @type {typeof quoteFile} */
+async function quoteStoredFile(file, path, isPrivate, prices, options) {
+  const storedSize = isPrivate ? computeStoredSize(file.size) : file.size;
+  const price = prices.price_per_file + prices.price_per_byte * storedSize;
+  if (storedSize > prices.max_file_bytes) {
     return { price, objection: `The limit for one file is ${formatSize(prices.max_file_bytes)}. Split this one.` };
   }
   if (path.split("/").some((component) => ["", ".", ".."].includes(component))) {
@@ -59,6 +69,12 @@ export async function quoteFile(file, path, prices, options) {
   const page = await listFiles({ prefix: path, limit: "1" }, options).catch(() => null);
   const listedFile = page?.files.find((candidate) => candidate.path === path);
   const replaces = page ? (listedFile?.file_id ?? "none") : undefined;
+  if (listedFile && listedFile.encrypted !== isPrivate) {
+    const question = isPrivate
+      ? "This name has a public file, which stays readable by anyone who knows its id."
+      : "This name has a private file, and this one would be public.";
+    return { price, question, replaces };
+  }
   if (listedFile?.size === file.size && listedFile.sha256 === (await computeSha256(file, options.signal))) {
     const isReused = await isDealReused(listedFile, prices, options);
     return isReused

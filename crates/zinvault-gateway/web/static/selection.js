@@ -20,6 +20,7 @@ const DEBOUNCE_DELAY_MS = 250;
 const BALANCE_TIMEOUT_MS = 2000;
 
 const prefixInput = getElement("store-prefix", HTMLInputElement);
+const privateInput = getElement("store-private", HTMLInputElement);
 const summary = new ResultArea(getElement("selection-summary", HTMLElement));
 const pickerResult = new ResultArea(getElement("picker-result", HTMLElement));
 /** @type {Set<SelectedFile>} */
@@ -63,7 +64,12 @@ class SelectedFile {
    */
   showQuote(quote, quotedPath) {
     [this.quote, this.quotedPath, this.#confirmation.checked] = [quote, quotedPath, false];
-    const facts = [formatSize(this.file.size), !quote.objection && formatCount(quote.price, "credit"), quote.remark];
+    const facts = [
+      formatSize(this.file.size),
+      quote.isPrivate && "private",
+      !quote.objection && formatCount(quote.price, "credit"),
+      quote.remark,
+    ];
     this.#notes.replaceChildren(createNote(facts.filter(Boolean).join(" · ")));
     if (quote.objection) this.#notes.append(createNotice("error", "This file cannot be stored.", quote.objection));
     if (quote.question) {
@@ -97,7 +103,7 @@ async function quoteSelection(prices, signal) {
     }
     takenPaths.add(path);
     if (path === quotedPath) return;
-    const quote = await quoteFile(file, path, prices, { token: session?.token, signal });
+    const quote = await quoteFile(file, path, privateInput.checked, prices, { token: session?.token, signal });
     signal.throwIfAborted();
     selectedFile.showQuote(quote, path);
   });
@@ -112,7 +118,9 @@ async function storeFiles(files) {
   const prices = await fetchJson("v1/prices");
   let hasChangedQuote = false;
   await runConcurrently(files, QUOTE_CONCURRENCY, async (selectedFile) => {
-    const quote = await quoteFile(selectedFile.file, selectedFile.path, prices, { token: session?.token });
+    const quote = await quoteFile(selectedFile.file, selectedFile.path, privateInput.checked, prices, {
+      token: session?.token,
+    });
     if (JSON.stringify(quote) === JSON.stringify(selectedFile.quote)) return;
     selectedFile.showQuote(quote, selectedFile.path);
     hasChangedQuote = true;
@@ -120,6 +128,14 @@ async function storeFiles(files) {
   if (hasChangedQuote) return reviewSelection();
   await addUploads(files);
   removeFiles(files);
+}
+
+/** @param {SelectedFile[]} files */
+function describeStoring(files) {
+  const privateCount = files.filter((file) => file.quote.isPrivate).length;
+  if (privateCount === files.length) return `Store ${formatCount(privateCount, "file")} privately`;
+  const text = `Store ${formatCount(files.length - privateCount, "file")} publicly`;
+  return privateCount > 0 ? `${text} and ${privateCount.toLocaleString()} privately` : text;
 }
 
 /** @param {Prices} prices */
@@ -149,7 +165,7 @@ function describeSelection(prices) {
     const title = `${formatCount(selectedFiles.size - readyFiles.length, "file")} will be left out.`;
     elements.push(createNotice("warning", title, "See the notes above."));
   }
-  const storeButton = createButton(`Store ${formatCount(readyFiles.length, "file")} publicly`, async () => {
+  const storeButton = createButton(describeStoring(readyFiles), async () => {
     const selection = Object.assign(getElement("selection", HTMLElement), { inert: true });
     await storeFiles(readyFiles).catch(reviewSelection);
     selection.inert = false;
@@ -176,6 +192,10 @@ function reviewSelection() {
 }
 
 prefixInput.addEventListener("input", reviewSelection);
+privateInput.addEventListener("change", () => {
+  for (const file of selectedFiles) file.quotedPath = null;
+  reviewSelection();
+});
 uploadEvents.addEventListener("release", (event) => {
   const path = /** @type {CustomEvent<string>} */ (event).detail;
   if ([...selectedFiles].some((file) => file.path === path)) reviewSelection();

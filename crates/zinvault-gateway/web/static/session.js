@@ -5,7 +5,7 @@ import { createNotice, getElement } from "./dom.js";
 import { formatCount } from "./format.js";
 import { ResultArea } from "./result-area.js";
 
-/** @typedef {{token: string, accountId: string, balance: number, expiryWarning: string | null}} Session */
+/** @typedef {{token: string, accountId: string, balance: number, expiryWarning: string | null, encryptPrefixes?: string[]}} Session */
 
 const STORAGE_KEY = "session";
 
@@ -21,9 +21,15 @@ export const session = JSON.parse(sessionStorage.getItem(STORAGE_KEY) ?? "null")
  */
 async function fetchSession(token) {
   if (!/^[ -~]+$/.test(token)) throw new ApiError("unauthorized", "a token consists of printable ASCII characters");
-  /** @type {{account_id: string, balance: number, expiry_warning: string | null}} */
+  /** @type {{account_id: string, balance: number, expiry_warning: string | null, encrypt_prefixes: string[]}} */
   const account = await fetchJson("v1/account", { token });
-  return { token, accountId: account.account_id, balance: account.balance, expiryWarning: account.expiry_warning };
+  return {
+    token,
+    accountId: account.account_id,
+    balance: account.balance,
+    expiryWarning: account.expiry_warning,
+    encryptPrefixes: account.encrypt_prefixes,
+  };
 }
 
 function showAccount() {

@@ -89,7 +89,12 @@ function showUpload(upload) {
     getElement("upload-list", HTMLElement).prepend(row);
   }
   const [statusElements, actions] = describeUpload(upload);
-  const size = createElement("span", { className: "note" }, formatSize(upload.size));
+  const size = createElement(
+    "span",
+    { className: "note" },
+    formatSize(upload.size),
+    upload.isPrivate ? " · private" : "",
+  );
   const title = createElement("p", {}, createElement("bdi", { className: "name" }, upload.path), " ", size);
   row.replaceChildren(createElement("div", {}, title, ...statusElements), createActionBar(...actions));
 }

@@ -12,8 +12,9 @@ import { accessStore } from "./upload-database.js";
  *   | {state: "pending", fileId: string, nameId?: string, progress: import("./api.js").Progress}
  *   | {state: "saved", fileId: string, recordedAt: string, receiptText: string}
  *   | {state: "failed", code: string, message: string}} UploadStatus
- * @typedef {[accountId: string, timeMs: number, index: number]} UploadKey
- * @typedef {{key: UploadKey, path: string, size: number, replaces?: string, status: UploadStatus}} Upload
+ * @typedef {[accountId: string, ...timeMsAndIndex: (string | number)[]]} UploadKey
+ * @typedef {{key: UploadKey, path: string, size: number, replaces?: string, isPrivate?: boolean,
+ *   status: UploadStatus}} Upload
  */
 
 /** Browsers open six connections to a host. One stays free for the rest of the page. */
@@ -90,10 +91,12 @@ export async function addUploads(files) {
   const [accountId, timeMs] = [session?.accountId ?? "", Date.now()];
   /** @type {Upload[]} */
   const newUploads = files.map(({ path, file, quote }, index) => ({
-    key: [accountId, timeMs, index],
+    // The page of an earlier release, which would store the file in public, does not read a key with a string there.
+    key: [accountId, quote.isPrivate ? String(timeMs) : timeMs, index],
     path,
     size: file.size,
     replaces: quote.replaces,
+    isPrivate: quote.isPrivate,
     status: { state: "queued" },
   }));
   await accessStore("uploads", (store) => newUploads.map((upload) => store.put(upload, upload.key))[0]);
@@ -151,7 +154,7 @@ async function sendUpload(upload, token) {
       /** @param {number} fraction */
       const reportProgress = (fraction) => setStatus(upload, { state: "sending", fraction });
       reportProgress(0);
-      const query = { name: upload.path, replaces: upload.replaces };
+      const query = { name: upload.path, replaces: upload.replaces, isPrivate: upload.isPrivate };
       const pending = await sendFile(await openContent(upload), query, token, reportProgress);
       const { file_id: fileId, name_id: nameId, progress } = pending;
       return setStatus(upload, { state: "pending", fileId, nameId, progress });
@@ -194,7 +197,7 @@ async function pollReceipt(upload, token) {
  */
 export async function runQueue({ accountId, token }, handleChange) {
   reportChange = handleChange;
-  const keyRange = IDBKeyRange.bound([accountId], [accountId, Infinity]);
+  const keyRange = IDBKeyRange.bound([accountId], [accountId, []]);
   /** @type {Upload[]} */
   const storedUploads = (await accessStore("uploads", (store) => store.getAll(keyRange))) ?? [];
   for (const upload of storedUploads) {

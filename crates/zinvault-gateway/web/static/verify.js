@@ -1,8 +1,9 @@
 /** @file Checks a receipt at the gateway, and a document against it in the browser. */
 
-import { ApiError, fetchJson } from "./api.js";
+import { ApiError, fetchJson, hasErrorCode } from "./api.js";
 import { createActionBar, createFieldList, createFileLink, createIdLabel, createNotice, getElement } from "./dom.js";
 import { formatCount, formatDate, formatTime } from "./format.js";
+import { computeStoredSize, fetchContent } from "./private.js";
 import { ResultArea } from "./result-area.js";
 import { computeSha256 } from "./sha256.js";
 
@@ -13,6 +14,7 @@ const MAX_RECEIPT_BYTES = 2 << 20;
 
 const receiptInput = getElement("check-receipt", HTMLInputElement);
 const documentInput = getElement("check-document", HTMLInputElement);
+const keyInput = getElement("check-key", HTMLInputElement);
 const result = new ResultArea(getElement("check-result", HTMLElement));
 
 /**
@@ -30,6 +32,24 @@ async function verifyReceipt(file, signal) {
 }
 
 /**
+ * A private file's receipt names its ciphertext, so the gateway supplies the plaintext. Null if that needs a key.
+ * @param {Receipt} receipt
+ * @param {File} file
+ * @param {AbortSignal} signal
+ */
+async function compareDocument(receipt, file, signal) {
+  if (file.size === receipt.size && (await computeSha256(file, signal)) === receipt.sha256) return true;
+  if (computeStoredSize(file.size) !== receipt.size) return false;
+  try {
+    const content = await fetchContent(receipt.file_id, keyInput.files?.[0], signal);
+    return (await computeSha256(content, signal)) === (await computeSha256(file, signal));
+  } catch (error) {
+    if (hasErrorCode(error, "private_file")) return null;
+    throw error;
+  }
+}
+
+/**
  * @param {Receipt} receipt
  * @param {File | undefined} file
  * @param {AbortSignal} signal
@@ -39,7 +59,12 @@ async function createVerdict(receipt, file, signal) {
     const advice = "No document has been compared with it. Choose one above to see whether the receipt is for it.";
     return createNotice("info", "The receipt is valid.", advice);
   }
-  if (file.size === receipt.size && (await computeSha256(file, signal)) === receipt.sha256) {
+  const isMatch = await compareDocument(receipt, file, signal);
+  if (isMatch === null) {
+    const advice = "To compare the document with it, choose the file's key above, or sign in with its account.";
+    return createNotice("info", "The receipt is valid, but it is for a private file.", advice);
+  }
+  if (isMatch) {
     const text = `The archive recorded exactly the contents of “${file.name}” on ${formatTime(receipt.recorded_at)}.`;
     return createNotice("success", "The receipt is valid, and it is for this document.", text);
   }
@@ -69,7 +94,7 @@ function checkReceipt() {
 
 receiptInput.form?.addEventListener("change", checkReceipt);
 // Chromium fires `cancel` when the same path is chosen again, although the file may have changed on disk.
-for (const input of [receiptInput, documentInput]) {
+for (const input of [receiptInput, documentInput, keyInput]) {
   input.addEventListener("cancel", () => {
     input.value = "";
     result.clearResult();

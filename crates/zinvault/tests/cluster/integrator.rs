@@ -2,6 +2,8 @@
 
 use std::process::Command;
 
+use zinvault_client::config::{GatewayConfig, write_toml_file};
+
 use crate::harness::{Devnet, generate_content, run_command};
 
 /// Runs `command` in the test's directory, with the gateway in `URL` and the first client's token in `TOKEN`.
@@ -42,12 +44,28 @@ fn web_page_shows_true_prices_and_verdicts() {
     run_browser_test("answers.test.js", "--operators 4");
 }
 
+#[test]
+#[ignore = "needs Chromium and `npm ci` in crates/zinvault-gateway/web; .ci/run installs them and runs it"]
+fn web_page_stores_and_shares_private_files() {
+    let mut devnet = Devnet::start("--operators 4");
+    let config_path = devnet.cluster.gateways[0].command.last().unwrap().as_ref();
+    let mut config = GatewayConfig::read_file(config_path).unwrap();
+    config.accounts[0].encrypt_prefixes.push("sealed/".into());
+    write_toml_file(config_path, &config).unwrap();
+    devnet.crash_and_restart_gateway();
+    run_browser_script("private.test.js", &devnet);
+}
+
 fn run_browser_test(file_name: &str, devnet_options: &str) {
+    run_browser_script(file_name, &Devnet::start(devnet_options));
+}
+
+fn run_browser_script(file_name: &str, devnet: &Devnet) {
     let script = format!("{}/../zinvault-gateway/web/test/{file_name}", env!("CARGO_MANIFEST_DIR"));
     let screenshot_directory = concat!(env!("CARGO_TARGET_TMPDIR"), "/screenshots");
-    let (devnet, mut command) = (Devnet::start(devnet_options), Command::new("node"));
+    let mut command = Command::new("node");
     command.env("CLUSTER_FILE", devnet.get_path("cluster.json")).env("SCREENSHOT_DIRECTORY", screenshot_directory);
-    run_against_gateway(&devnet, command.arg(script));
+    run_against_gateway(devnet, command.arg(script));
 }
 
 #[test]

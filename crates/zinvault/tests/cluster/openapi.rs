@@ -77,12 +77,12 @@ impl Checker {
     }
 }
 
-/// Gives the second client a key without a deposit and the third a wrong key, and limits the spool to 1,000 bytes.
+/// Gives the second client a key without a deposit and the third a wrong key, and limits the spool to 1,200 bytes.
 fn reconfigure_gateway(devnet: &mut Devnet) {
     let command = &devnet.cluster.gateways[0].command;
     let path = command.iter().skip_while(|argument| *argument != "--config").nth(1).unwrap().as_ref();
     let mut config = GatewayConfig::read_file(path).unwrap();
-    config.limits.max_spool_bytes = 1000;
+    config.limits.max_spool_bytes = 1200;
     config.accounts[1].key_file = devnet.get_path("unfunded.key");
     zinvault_client::key_file::generate_key_file(&config.accounts[1].key_file).unwrap();
     config.accounts[2].key_file = config.accounts[1].key_file.clone();
@@ -109,9 +109,12 @@ fn gateway_responds_as_its_openapi_document_says() {
     assert_eq!(checker.check_request(build_read("/status"), 200)["state"], "pending");
     let receipt = checker.check_request(build_post("/v1/files?wait_ms=90000", "content").bearer_auth(token), 201);
     let compact_receipt = checker.check_request(build_read("/receipt?form=compact"), 200);
+    let private_upload = build_post("/v1/files?wait_ms=90000&encrypt=true", "sealed").bearer_auth(token);
+    let key_path = format!("/v1/files/{}/key", checker.check_request(private_upload, 201)["file_id"].as_str().unwrap());
     let proof_path = format!("/v1/proofs/{}", compact_receipt["proofs"]["chain_hash"].as_str().unwrap());
     for (request, expected_status) in [
         (devnet.build_get(&proof_path), 200),
+        (devnet.build_get(&key_path).bearer_auth(token), 200),
         (build_post("/v1/receipts/verify", &compact_receipt.to_string()), 200),
         (build_read(""), 200),
         (build_read("").header("range", "bytes=1-2"), 206),
@@ -134,7 +137,7 @@ fn gateway_responds_as_its_openapi_document_says() {
         (devnet.build_get("/v1/status"), 200),
         (devnet.build_get(&format!("/v1/files/{}", compute_file_id(b"unknown"))), 404),
         (devnet.build_upload(token, &[0; 2001]), 413),
-        (devnet.build_upload(token, &[0; 1001]), 413),
+        (devnet.build_upload(token, &[0; 1201]), 413),
         (devnet.build_upload(&clients[1].token, b"unpaid"), 402),
         (devnet.build_upload(&clients[2].token, b"unsigned"), 400),
     ] {
@@ -168,7 +171,7 @@ fn gateway_responds_as_its_openapi_document_says() {
     (0..4).for_each(|index| devnet.signal_node(index, Signal::STOP));
     checker.check_request(devnet.build_upload(&clients[2].token, b"accepted"), 202);
     // That upload occupies a part of the spool.
-    checker.check_request(devnet.build_upload(token, &[0; 1000]), 429);
+    checker.check_request(devnet.build_upload(token, &[0; 1200]), 429);
     (0..4).for_each(|index| devnet.signal_node(index, Signal::CONT));
     let receipt_path = format!("/v1/files/{}/receipt?wait_ms=90000", compute_file_id(b"accepted"));
     checker.check_request(devnet.build_get(&receipt_path), 410);

@@ -137,7 +137,7 @@ def check_refused_uploads_cost_nothing(fixture):
         ("InvalidRequest", {"Body": secret_key}),
         ("MetadataTooLarge", {"Metadata": {"text": "x" * 9000}}),
         ("NoSuchBucket", {"Bucket": "absent"}),
-        ("NotImplemented", {"ServerSideEncryption": "AES256"}),
+        ("NotImplemented", {"ServerSideEncryption": "aws:kms"}),
         ("NotImplemented", {"Tagging": "a=b"}),
     ]:
         with expect_error(code):

@@ -96,6 +96,7 @@ pub(super) async fn assemble_parts(
     upload: Arc<OpenUpload>,
     stated_parts: Vec<CompletedPart>,
     headers: HeaderMap,
+    is_private: bool,
 ) -> S3Result<(ReceivedUpload, Vec<(String, String)>)> {
     if stated_parts.is_empty() {
         return Err(s3_error!(MalformedXML, "the request lists no parts"));
@@ -104,7 +105,9 @@ pub(super) async fn assemble_parts(
     }
     let mut stored_parts = upload.read_parts().await;
     // Concurrent parts were checked without each other's sizes.
-    services.uploads.check_multipart_size(stored_parts.values().map(|part| part.size).sum()).map_err(to_s3_error)?;
+    upload
+        .description
+        .check_part_sizes(&Vec::from_iter(stored_parts.values().map(|part| part.size)), &services.uploads)?;
     let match_part = |stated: CompletedPart| {
         let (number, md5) = (stated.part_number.unwrap_or_default(), stated.e_tag.as_ref().map(|etag| etag.value()));
         let part = stored_parts.remove(&number).filter(|part| Some(&*part.md5) == md5);
@@ -126,6 +129,6 @@ pub(super) async fn assemble_parts(
         .map_err(to_disk_error)
         .fuse()
         .boxed();
-    let received = receive_upload(services, account_id, flow_id, &mut chunks, Some(size)).await;
+    let received = receive_upload(services, account_id, flow_id, &mut chunks, Some(size), is_private).await;
     Ok((received.map_err(to_s3_error)?, checksums))
 }

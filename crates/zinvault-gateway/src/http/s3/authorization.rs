@@ -35,18 +35,18 @@ fn authorize_operation(caller: &Caller, operation: &str, path: &[u8]) -> Result<
         | "CreateMultipartUpload"
         | "UploadPart"
         | "UploadPartCopy"
-        | "CompleteMultipartUpload" => {
-            caller.authorize_path(Scope::Write, path).and_then(|grant| grant.check_encryption(false).map(|()| grant))
-        }
-        "DeleteObject" | "DeleteBucket" | "AbortMultipartUpload" | "ListParts" => {
-            caller.authorize_path(Scope::Write, path)
-        }
+        | "CompleteMultipartUpload"
+        | "DeleteObject"
+        | "DeleteBucket"
+        | "AbortMultipartUpload"
+        | "ListParts" => caller.authorize_path(Scope::Write, path),
         // Some clients create their bucket before each upload.
         "CreateBucket" | "DeleteObjects" => caller.authorize_prefix(Scope::Write, path),
         "ListBuckets" | "ListObjects" | "ListObjectsV2" | "ListObjectVersions" | "ListMultipartUploads" => {
             caller.authorize_prefix(Scope::List, path)
         }
-        "HeadBucket" | "GetBucketLocation" | "GetBucketVersioning" => {
+        // `PutBucketEncryption` changes nothing.
+        "HeadBucket" | "GetBucketLocation" | "GetBucketVersioning" | "GetBucketEncryption" | "PutBucketEncryption" => {
             let grant = caller.authorize_status();
             grant.narrow_prefix(path)?;
             Ok(grant)

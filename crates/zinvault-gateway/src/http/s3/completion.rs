@@ -15,7 +15,7 @@ use zinvault_ledger::ids::FileId;
 use super::assembly::assemble_parts;
 use super::checksums::CHECKSUM_PREFIX;
 use super::conditions::parse_condition;
-use super::object::{ETAG_HEADER, UPLOAD_ID_ATTRIBUTE, build_file_id_header, get_etag};
+use super::object::{ETAG_HEADER, UPLOAD_ID_ATTRIBUTE, build_file_headers, build_file_id_header, get_etag};
 use super::part_store::{OpenUpload, UploadState};
 use super::response::{DeferredBody, is_xml_text, serialize_element};
 use super::session::{Session, build_path};
@@ -86,7 +86,7 @@ fn build_response(input: &CompleteMultipartUploadInput, entry: &Entry) -> S3Resp
         checksum_type: get_checksum("type").map(ChecksumType::from),
         ..Default::default()
     };
-    S3Response::with_headers(output, build_file_id_header(entry.digest.file_id))
+    S3Response::with_headers(output, build_file_headers(entry))
 }
 
 impl Session<'_> {
@@ -159,10 +159,13 @@ impl Session<'_> {
         reserved: Option<PendingWrite>,
     ) -> S3Result<Entry> {
         let (input, mut attributes) = (&completion.input, upload.description.attributes.clone());
-        let write = self.begin_write(build_path(&input.bucket, &input.key), &headers, reserved).await?;
+        let path = build_path(&input.bucket, &input.key);
+        // The configuration or the token may differ from those at the upload's start.
+        let is_private = upload.description.is_private || self.grant.requires_encryption(&path);
+        let write = self.begin_write(path, &headers, reserved).await?;
         let parts = get_stated_parts(input);
         let (received, checksums) =
-            assemble_parts(&self.backend.services, upload.clone(), parts.to_vec(), headers).await?;
+            assemble_parts(&self.backend.services, upload.clone(), parts.to_vec(), headers, is_private).await?;
         let _ = completion.file_id.set(received.digest.file_id);
         attributes.headers.extend(checksums);
         attributes.headers.insert(ETAG_HEADER.into(), compute_etag(parts).unwrap_or_default());

@@ -95,7 +95,7 @@ impl Session<'_> {
             }
             page.objects.push(Object {
                 key: Some(query.encode_text(key)),
-                size: Some(entry.digest.size as i64),
+                size: Some(entry.get_content_digest().size as i64),
                 e_tag: Some(get_etag(&entry)),
                 last_modified: Some(to_timestamp(entry.modified_at_ms)),
                 storage_class: Some(ObjectStorageClass::from_static(ObjectStorageClass::STANDARD)),

@@ -9,6 +9,7 @@ mod checksums;
 mod completion;
 mod conditions;
 mod deletion;
+mod encryption;
 mod keys;
 mod listing;
 mod multipart;

@@ -12,6 +12,7 @@ use zinvault_client::wire::WireError;
 
 use super::buckets::find_bucket_setting;
 use super::checksums::{CHECKSUM_TYPE_HEADER, CheckedBody, Digests, Hasher};
+use super::encryption::build_encryption_header;
 use super::listing::{Query, resolve_page_length};
 use super::object::{UPLOAD_ID_ATTRIBUTE, build_headers, get_header, parse_attributes, to_timestamp};
 use super::part_store::{OpenUpload, UploadDescription};
@@ -109,7 +110,7 @@ impl Session<'_> {
     pub async fn create_upload(
         &self,
         request: S3Request<CreateMultipartUploadInput>,
-    ) -> S3Result<CreateMultipartUploadOutput> {
+    ) -> S3Result<S3Response<CreateMultipartUploadOutput>> {
         let CreateMultipartUploadInput { bucket, key, .. } = request.input;
         let get_text = |name| get_header(&request.headers, name).map(str::to_owned);
         let checksum_algorithm = get_text("x-amz-checksum-algorithm").map(ChecksumAlgorithm::from);
@@ -121,6 +122,7 @@ impl Session<'_> {
             Some(other) => return Err(s3_error!(InvalidArgument, "unknown {CHECKSUM_TYPE_HEADER} {other:?}")),
             None => hasher.as_ref().is_some_and(|hasher| hasher.algorithm != "crc64nvme"),
         };
+        let is_private = self.needs_encryption(&build_path(&bucket, &key), &request.headers);
         let description = UploadDescription {
             account_id: self.account_id(),
             bucket: bucket.clone(),
@@ -129,17 +131,19 @@ impl Session<'_> {
             checksum_algorithm: hasher.map(|hasher| hasher.algorithm),
             is_checksum_composite,
             started_at_ms: get_current_time_ms(),
+            is_private,
         };
         let upload_id = self.backend.parts.create_upload(description, &self.backend.services.uploads).await?;
         let (bucket, key, upload_id) = (Some(bucket), is_xml_text(&key).then_some(key), Some(upload_id.to_string()));
-        Ok(CreateMultipartUploadOutput {
+        let output = CreateMultipartUploadOutput {
             bucket,
             key,
             upload_id,
             checksum_algorithm,
             checksum_type,
             ..Default::default()
-        })
+        };
+        Ok(S3Response::with_headers(output, build_encryption_header(is_private)))
     }
 
     /// Returns once the part is on the gateway's disk.
@@ -148,10 +152,10 @@ impl Session<'_> {
             return Err(s3_error!(InvalidArgument, "partNumber is {number}, expected 1 to {MAX_PART_NUMBER}"));
         }
         let (services, account_id, parts) = (&self.backend.services, self.account_id(), upload.read_parts().await);
-        let other_size: u64 = parts.iter().filter(|(other, _)| **other != number).map(|(_, part)| part.size).sum();
-        drop(parts);
-        services.uploads.check_multipart_size(other_size.saturating_add(body.size)).map_err(to_s3_error)?;
-        let spool_bytes = services.uploads.spool_quota.try_reserve(account_id, body.size).map_err(to_s3_error)?;
+        let other_sizes = parts.into_iter().filter(|(other, _)| *other != number).map(|(_, part)| part.size);
+        upload.description.check_part_sizes(&Vec::from_iter(other_sizes.chain([body.size])), &services.uploads)?;
+        let spool_size = upload.description.compute_spool_size(body.size);
+        let spool_bytes = services.uploads.spool_quota.try_reserve(account_id, spool_size).map_err(to_s3_error)?;
         let file = receive_part(services, upload.clone(), &mut body).await.map_err(to_s3_error)?;
         let digests = body.verify_body()?;
         let md5 = digests.md5.clone();
@@ -163,18 +167,24 @@ impl Session<'_> {
     pub async fn upload_part(&self, mut request: S3Request<UploadPartInput>) -> S3Result<S3Response<UploadPartOutput>> {
         let (blob, input) = (request.input.body.take(), &request.input);
         let upload = self.get_upload(&input.bucket, &input.key, &input.upload_id)?;
+        let mut headers = build_encryption_header(upload.description.is_private);
         let digests = self.store_part(upload, input.part_number, self.open_request_body(&request, blob)?).await?;
         let output = UploadPartOutput { e_tag: Some(ETag::Strong(digests.md5)), ..Default::default() };
-        Ok(S3Response::with_headers(output, build_headers(digests.checksum)))
+        headers.extend(build_headers(digests.checksum));
+        Ok(S3Response::with_headers(output, headers))
     }
 
     pub async fn copy_part(&self, request: S3Request<UploadPartCopyInput>) -> S3Result<UploadPartCopyOutput> {
         let input = &request.input;
         let upload = self.get_upload(&input.bucket, &input.key, &input.upload_id)?;
         let source = self.get_copy_source(&request.headers).await?;
+        if source.is_private() && !upload.description.is_private {
+            return Err(s3_error!(InvalidRequest, "the source is private, so the upload needs server-side encryption"));
+        }
+        let size = source.get_content_digest().size;
         let range = match input.copy_source_range.as_deref().map(Range::parse) {
-            None => 0..source.digest.size,
-            Some(Ok(Range::Int { first, last: Some(last) })) if last < source.digest.size => first..last + 1,
+            None => 0..size,
+            Some(Ok(Range::Int { first, last: Some(last) })) if last < size => first..last + 1,
             Some(Ok(Range::Int { last: Some(_), .. })) => return Err(s3_error!(InvalidRange)),
             Some(_) => return Err(s3_error!(InvalidArgument, "x-amz-copy-source-range must be bytes=FIRST-LAST")),
         };

@@ -8,6 +8,8 @@ use s3s::{S3Result, s3_error};
 use zinvault_catalog::{Attributes, Entry};
 use zinvault_ledger::ids::FileId;
 
+use super::encryption::build_encryption_header;
+
 pub(super) const ETAG_HEADER: &str = "etag";
 pub(super) const METADATA_PREFIX: &str = "x-amz-meta-";
 /// Stored with a multipart object and never sent. It tells a repeated completion from that of an aborted upload.
@@ -32,6 +34,13 @@ pub(super) fn build_headers<N: AsRef<str>, V: AsRef<str>>(pairs: impl IntoIterat
 /// Builds the header by whose value a client fetches the receipt.
 pub(super) fn build_file_id_header(file_id: FileId) -> HeaderMap {
     build_headers([(FILE_ID_HEADER, file_id.to_string())])
+}
+
+/// Builds the headers that identify the file of `entry`, and say whether it is private.
+pub(super) fn build_file_headers(entry: &Entry) -> HeaderMap {
+    let mut headers = build_file_id_header(entry.digest.file_id);
+    headers.extend(build_encryption_header(entry.is_private()));
+    headers
 }
 
 fn is_stored_header(name: &str) -> bool {

@@ -46,6 +46,22 @@ impl S3 for Backend {
         self.open_bucket(&request, &request.input.bucket).await.map(build_empty_response)
     }
 
+    async fn get_bucket_encryption(
+        &self,
+        request: S3Request<GetBucketEncryptionInput>,
+    ) -> Reply<GetBucketEncryptionOutput> {
+        let session = self.open_bucket(&request, &request.input.bucket).await?;
+        session.get_bucket_encryption(&request.input.bucket).map(S3Response::new)
+    }
+
+    async fn put_bucket_encryption(
+        &self,
+        request: S3Request<PutBucketEncryptionInput>,
+    ) -> Reply<PutBucketEncryptionOutput> {
+        let session = self.open_bucket(&request, &request.input.bucket).await?;
+        session.put_bucket_encryption(&request.input).map(build_empty_response)
+    }
+
     async fn list_objects(&self, request: S3Request<ListObjectsInput>) -> Reply<ListObjectsOutput> {
         let session = self.open_bucket(&request, &request.input.bucket).await?;
         session.list_objects(request.input).await.map(S3Response::new)
@@ -106,7 +122,7 @@ impl S3 for Backend {
         request: S3Request<CreateMultipartUploadInput>,
     ) -> Reply<CreateMultipartUploadOutput> {
         let session = self.open_bucket(&request, &request.input.bucket).await?;
-        session.create_upload(request).await.map(S3Response::new)
+        session.create_upload(request).await
     }
 
     async fn upload_part(&self, request: S3Request<UploadPartInput>) -> Reply<UploadPartOutput> {

@@ -12,6 +12,7 @@ use s3s::dto::{CreateMultipartUploadInput, PutObjectInput, UploadPartInput};
 use s3s::{S3Request, S3Result, s3_error};
 
 use super::authorization::{authorize_request, find_caller};
+use super::encryption::is_encryption_request;
 use super::object::get_header;
 use crate::http::Services;
 use crate::http::privacy::is_privacy_header;
@@ -46,6 +47,8 @@ fn find_parameters(operation: &str) -> Option<(&'static str, &'static str)> {
         "CreateBucket" | "DeleteBucket" | "HeadBucket" => ("", ""),
         "GetBucketLocation" => ("location", ""),
         "GetBucketVersioning" => ("versioning", ""),
+        "GetBucketEncryption" => ("encryption", ""),
+        "PutBucketEncryption" => ("encryption", "x-amz-checksum-"),
         "ListObjects" => ("delimiter encoding-type marker max-keys prefix", ""),
         "ListObjectsV2" => {
             ("list-type continuation-token delimiter encoding-type fetch-owner max-keys prefix start-after", "")
@@ -133,11 +136,17 @@ fn check_parameters(operation: &str, uri: &Uri, headers: &HeaderMap) -> S3Result
         }
     }
     for (name, value) in headers {
-        if is_common_header(name.as_str(), value.as_bytes()) {
+        if is_common_header(name.as_str(), value.as_bytes())
+            || is_encryption_request(operation, name.as_str(), value.as_bytes())
+        {
             continue;
         }
         if is_privacy_header(name) {
-            return Err(s3_error!(NotImplemented, "the header {name} is not implemented: every object is public"));
+            return Err(s3_error!(
+                NotImplemented,
+                "the header {name} is not implemented with this value for {operation}; an object is public \
+                 unless it is created with `x-amz-server-side-encryption: AES256`"
+            ));
         }
         if contains_name(SIGNIFICANT_HEADERS, name.as_str()) && !contains_name(header_names, name.as_str()) {
             return Err(s3_error!(NotImplemented, "the header {name} is not implemented for {operation}"));

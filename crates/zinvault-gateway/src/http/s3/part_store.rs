@@ -1,6 +1,6 @@
 //! The parts of multipart uploads on the gateway's disk. Nothing is sent or paid before an upload is completed.
 //!
-//! An upload is the file `ID.upload`, and each of its parts `ID.NUMBER.MD5`. Completion checks that MD5.
+//! An upload is the file `ID.upload` or `ID.private`, and each of its parts `ID.NUMBER.MD5`. Completion checks that MD5.
 
 use std::collections::{BTreeMap, HashMap};
 use std::io;
@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use s3s::{S3Result, s3_error};
 use tempfile::NamedTempFile;
 use zinvault_catalog::Attributes;
+use zinvault_client::encryption::compute_stored_size;
 use zinvault_fs::append_log::{LogWriter, scan_log};
 use zinvault_fs::{DEFAULT_MODE, commit_file, create_temporary_file, list_own_files};
 use zinvault_ledger::ids::AccountId;
@@ -24,6 +25,8 @@ use crate::admission::Reservation;
 use crate::uploads::{Uploads, run_blocking};
 
 const UPLOAD_SUFFIX: &str = ".upload";
+/// Earlier releases ignore such a file, so they cannot complete the upload as a public object.
+const PRIVATE_UPLOAD_SUFFIX: &str = ".private";
 
 /// What `CreateMultipartUpload` stated.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -36,6 +39,29 @@ pub(super) struct UploadDescription {
     /// Whether the checksum is that of the parts' checksums, and not that of the content.
     pub is_checksum_composite: bool,
     pub started_at_ms: u64,
+    /// The name of the upload's file has it.
+    #[borsh(skip)]
+    pub is_private: bool,
+}
+
+impl UploadDescription {
+    /// Returns what `size` bytes count in the spool's usage. That is public, so it has no plaintext's exact size.
+    pub fn compute_spool_size(&self, size: u64) -> u64 {
+        if self.is_private { compute_stored_size(size) } else { size }
+    }
+
+    /// Fails if parts of `part_sizes` are too large to be completed.
+    pub fn check_part_sizes(&self, part_sizes: &[u64], pipeline: &Uploads) -> S3Result {
+        let total_size = part_sizes.iter().copied().fold(0, u64::saturating_add);
+        let spool_size = part_sizes.iter().map(|size| self.compute_spool_size(*size)).fold(0, u64::saturating_add);
+        pipeline.check_multipart_size(spool_size.max(self.compute_spool_size(total_size))).map_err(to_s3_error)
+    }
+}
+
+/// Returns an upload's id, and whether it is private.
+fn parse_upload_name(name: &str) -> Option<(Hash, bool)> {
+    let id = name.strip_suffix(UPLOAD_SUFFIX).or_else(|| name.strip_suffix(PRIVATE_UPLOAD_SUFFIX))?;
+    Some((id.parse().ok()?, name.ends_with(PRIVATE_UPLOAD_SUFFIX)))
 }
 
 /// A durable part.
@@ -145,12 +171,12 @@ impl PartStore {
     pub fn open(directory: PathBuf, pipeline: &Uploads) -> io::Result<Self> {
         crate::spool::prepare_directory(&directory)?;
         let mut uploads = HashMap::new();
-        for (id, path) in list_own_files(&directory, |name| name.strip_suffix(UPLOAD_SUFFIX)?.parse::<Hash>().ok())? {
+        for ((id, is_private), path) in list_own_files(&directory, parse_upload_name)? {
             let scan = scan_log(&path, &std::fs::File::open(&path)?)?;
             scan.integrity.log_fault(&path);
             let Some(record) = scan.records.first() else { continue };
-            let description: UploadDescription =
-                codec::decode(&record.payload, usize::MAX).map_err(io::Error::other)?;
+            let description = codec::decode(&record.payload, usize::MAX).map_err(io::Error::other)?;
+            let description = UploadDescription { is_private, ..description };
             let pending_slot = pipeline.pending_quota.force_reserve(description.account_id, 1);
             uploads.insert(id, OpenUpload::new(id, description, path, pending_slot));
         }
@@ -163,7 +189,8 @@ impl PartStore {
                 continue;
             };
             let metadata = path.metadata()?;
-            let _spool_bytes = pipeline.spool_quota.force_reserve(upload.description.account_id, metadata.len()).into();
+            let spool_size = upload.description.compute_spool_size(metadata.len());
+            let _spool_bytes = pipeline.spool_quota.force_reserve(upload.description.account_id, spool_size).into();
             let part = StoredPart { path, md5, size: metadata.len(), stored_at: metadata.modified()?, _spool_bytes };
             insert_part(&mut upload.parts.lock(), number, part);
         }
@@ -176,7 +203,8 @@ impl PartStore {
         // Ids are in the order of their starts, as S3 lists them.
         let mut id = Hash(rand::random());
         id.0[..8].copy_from_slice(&description.started_at_ms.to_be_bytes());
-        let (path, payload) = (self.directory.join(format!("{id}{UPLOAD_SUFFIX}")), codec::encode(&description));
+        let suffix = if description.is_private { PRIVATE_UPLOAD_SUFFIX } else { UPLOAD_SUFFIX };
+        let (path, payload) = (self.directory.join(format!("{id}{suffix}")), codec::encode(&description));
         let write_file = move || LogWriter::replace_log(&path, [payload.into()]).map(|_| path);
         let path = run_blocking(write_file).await.map_err(to_s3_error)?;
         self.uploads.lock().insert(id, OpenUpload::new(id, description, path, pending_slot));

@@ -10,10 +10,11 @@ use zinvault_client::wire::WireError;
 
 use super::checksums::CHECKSUM_PREFIX;
 use super::conditions::evaluate_read_conditions;
-use super::object::{ETAG_HEADER, UPLOAD_ID_ATTRIBUTE, build_file_id_header, build_headers, get_etag, get_header};
+use super::object::{ETAG_HEADER, UPLOAD_ID_ATTRIBUTE, build_file_headers, build_headers, get_etag, get_header};
 use super::parameters::parse_query;
 use super::session::Session;
 use super::to_s3_error;
+use crate::http::decryption::PLAINTEXT_CACHE_CONTROL;
 use crate::http::read::{open_file, select_cache};
 
 /// The answer to a read, without its body.
@@ -35,15 +36,18 @@ fn select_content<T>(request: &S3Request<T>, entry: &Entry, range: Option<s3s::d
         return Err(error);
     }
     let is_current = |validator: &str| validators.iter().any(|(_, value)| value == validator);
-    let (range, size) =
-        (range.filter(|_| get_header(&request.headers, "if-range").is_none_or(is_current)), entry.digest.size);
+    let (range, size) = (
+        range.filter(|_| get_header(&request.headers, "if-range").is_none_or(is_current)),
+        entry.get_content_digest().size,
+    );
     let part = range.map(|range| range.check(size)).transpose()?;
     // A suffix of an empty object has no valid `Content-Range`, so the answer is the whole object.
     let part = part.filter(|part| !part.is_empty());
 
     // A client would compare a checksum of the whole object with the part that it receives.
     let has_checksum = part.is_none() && get_header(&request.headers, "x-amz-checksum-mode") == Some("ENABLED");
-    let internal_keys = [UPLOAD_ID_ATTRIBUTE, Attributes::ROOT_LENGTH_KEY, Attributes::TOKEN_KEY];
+    let internal_keys =
+        [UPLOAD_ID_ATTRIBUTE, Attributes::ROOT_LENGTH_KEY, Attributes::TOKEN_KEY, Attributes::PLAINTEXT_KEY];
     let stored_headers = entry.attributes.headers.iter().filter(|(name, _)| !internal_keys.contains(&name.as_str()));
     let mut headers =
         build_headers(stored_headers.filter(|(name, _)| has_checksum || !name.starts_with(CHECKSUM_PREFIX)));
@@ -56,13 +60,16 @@ fn select_content<T>(request: &S3Request<T>, entry: &Entry, range: Option<s3s::d
     ];
     let content_range = content_range.map(|value| ("content-range", value));
     headers.extend(build_headers(validators.into_iter().chain(content_headers).chain(content_range)));
-    headers.extend(build_file_id_header(entry.digest.file_id));
+    headers.extend(build_file_headers(entry));
     let query = parse_query(&request.uri);
     headers
         .extend(build_headers(query.iter().filter_map(|(key, value)| Some((key.strip_prefix("response-")?, value)))));
     // A copy in a cache would outlive a withholding order, whatever the object's own header allows.
     let forbids_storing = |value: &str| value.split(',').any(|it| it.trim().eq_ignore_ascii_case("no-store"));
-    if is_presigned(&request.uri) && get_header(&headers, "cache-control").is_some_and(|it| !forbids_storing(it)) {
+    if entry.is_private() {
+        headers.insert(header::CACHE_CONTROL, PLAINTEXT_CACHE_CONTROL);
+    } else if is_presigned(&request.uri) && get_header(&headers, "cache-control").is_some_and(|it| !forbids_storing(it))
+    {
         headers.insert(header::CACHE_CONTROL, HeaderValue::from_static("private, no-cache"));
     }
     Ok(Selection { status, range, headers })
@@ -84,7 +91,8 @@ impl Session<'_> {
     ) -> S3Result<StreamingBlob> {
         let account = (!is_presigned(&request.uri)).then(|| self.grant.key.clone());
         let file = open_file(&self.backend.services, entry.digest.file_id, account, &request.headers, true).await;
-        let body = file.map_err(to_s3_error)?.build_body(range).await.map_err(to_s3_error)?;
+        let file = Box::pin(self.decrypt_object(file.map_err(to_s3_error)?, entry)).await?;
+        let body = file.build_body(range).await.map_err(to_s3_error)?;
         Ok(s3s::Body::http_body_unsync(body).into())
     }
 

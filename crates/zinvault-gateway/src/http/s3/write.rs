@@ -10,7 +10,7 @@ use zinvault_ledger::deal::DealEntry;
 use super::checksums::{CHECKSUM_PREFIX, CheckedBody};
 use super::conditions::{check_condition, evaluate_read_conditions, parse_condition};
 use super::object::{
-    ETAG_HEADER, build_file_id_header, build_headers, get_etag, get_header, parse_attributes, to_timestamp,
+    ETAG_HEADER, build_file_headers, build_headers, get_etag, get_header, parse_attributes, to_timestamp,
 };
 use super::session::{PathClaim, Session, build_path, is_live};
 use super::{Backend, to_s3_error};
@@ -119,6 +119,7 @@ impl<'a> Session<'a> {
         mut attributes: Attributes,
     ) -> S3Result<Entry> {
         self.grant.label_attributes(&mut attributes);
+        attributes.set_plaintext(received.plaintext.as_ref());
         if !condition.is_empty()
             && let Some(entry) = Box::pin(find_current_entry(self.catalog, &path, QUOTE_TIMEOUT)).await
         {
@@ -148,20 +149,22 @@ impl<'a> Session<'a> {
         let mut attributes = parse_attributes(&request.headers)?;
         let path = build_path(&request.input.bucket, &request.input.key);
         let flow_id = crate::uploads::compute_flow_id(&request.headers, &path);
+        let is_private = self.needs_encryption(&path, &request.headers);
         let write = self.begin_write(path, &request.headers, reserved).await?;
         let (blob, bucket) = (request.input.body.take(), request.input.bucket.clone());
         let mut body = self.open_request_body(&request, blob)?;
         // It shares the connection's read buffer, which a waiting request should not keep alive.
         drop(request);
         let (services, size) = (&self.backend.services, Some(body.size));
-        let received = receive_upload(services, self.account_id(), flow_id, &mut body.read_chunks(), size).await;
+        let received =
+            receive_upload(services, self.account_id(), flow_id, &mut body.read_chunks(), size, is_private).await;
         let (received, digests) = (received.map_err(to_s3_error)?, body.verify_body()?);
         attributes.headers.extend(digests.checksum.clone().into_iter().chain([(ETAG_HEADER.into(), digests.md5)]));
         // The session has the last known state, which may be from long before the bucket's deletion.
         Box::pin(self.check_current_bucket(&bucket)).await?;
 
         let entry = self.save_object(write, received, attributes).await?;
-        let mut headers = build_file_id_header(entry.digest.file_id);
+        let mut headers = build_file_headers(&entry);
         headers.extend(build_headers(digests.checksum));
         Ok(S3Response::with_headers(PutObjectOutput { e_tag: Some(get_etag(&entry)), ..Default::default() }, headers))
     }
@@ -179,6 +182,12 @@ impl<'a> Session<'a> {
     async fn build_copy(&self, request: &S3Request<CopyObjectInput>, path: Vec<u8>) -> S3Result<(Entry, Change)> {
         let (input, headers) = (&request.input, &request.headers);
         let source = self.get_copy_source(headers).await?;
+        if !source.is_private() && self.needs_encryption(&path, headers) {
+            return Err(s3_error!(
+                InvalidRequest,
+                "the copy must be private, but it would share the file of its public source; upload it anew"
+            ));
+        }
         let stored_headers = &source.attributes.headers;
         let mut attributes = match input.metadata_directive.as_ref().map_or(MetadataDirective::COPY, |it| it.as_str()) {
             MetadataDirective::COPY if path != source.path => {
@@ -189,7 +198,9 @@ impl<'a> Session<'a> {
             }
             MetadataDirective::REPLACE => {
                 let (mut attributes, mut digests) = (parse_attributes(headers)?, stored_headers.clone());
-                digests.retain(|name, _| name == ETAG_HEADER || name.starts_with(CHECKSUM_PREFIX));
+                digests.retain(|name, _| {
+                    [ETAG_HEADER, Attributes::PLAINTEXT_KEY].contains(&&**name) || name.starts_with(CHECKSUM_PREFIX)
+                });
                 attributes.headers.extend(digests);
                 attributes
             }
@@ -263,7 +274,7 @@ impl<'a> Session<'a> {
         let copy_object_result = Some(CopyObjectResult { e_tag, last_modified, ..Default::default() });
         Ok(S3Response::with_headers(
             CopyObjectOutput { copy_object_result, ..Default::default() },
-            build_file_id_header(entry.digest.file_id),
+            build_file_headers(&entry),
         ))
     }
 }

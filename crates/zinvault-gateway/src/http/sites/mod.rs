@@ -21,7 +21,7 @@ use zinvault_client::{Client, ClientError};
 use zinvault_ledger::ids::{AccountId, FileId};
 
 use self::listing::{PageRequest, list_directory};
-use super::read::{open_file, respond_with_file};
+use super::read::{open_file, open_requested_file, respond_with_file};
 use super::{Services, acquire_permit};
 use crate::accounts::Accounts;
 
@@ -158,7 +158,7 @@ pub(super) fn build_router() -> Router<Arc<Services>> {
 
 /// Returns whether a site shows `entry`, if its file is not withheld.
 fn is_published(entry: &Entry) -> bool {
-    !entry.is_expired(get_current_time_ms()) && ArchivePath::new(entry.path.clone()).is_ok()
+    !entry.is_private() && !entry.is_expired(get_current_time_ms()) && ArchivePath::new(entry.path.clone()).is_ok()
 }
 
 /// The cause stays in the log, since it may name parts of the catalog outside the site.
@@ -241,7 +241,8 @@ async fn serve_path(
     match entry {
         Some(entry) => {
             let presentation = presentation::build_presentation(site, &entry, name, depth);
-            respond_with_file(services, entry.digest.file_id, None, method, headers, presentation).await
+            let file = open_requested_file(services, entry.digest.file_id, None, method, headers).await?;
+            respond_with_file(file, method, headers, presentation).await
         }
         None if list_page(&[&path, &b"/"[..]].concat(), &PageRequest::for_existence()).await?.items.is_empty() => {
             Err(build_not_found())
