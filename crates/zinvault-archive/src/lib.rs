@@ -30,6 +30,7 @@ use zinvault_ledger::ids::{Credits, FileId};
 pub use download::{Decryption, download_content, download_file};
 pub use expiry::{Expiries, OwnedFile};
 pub use privacy::{Privacy, hash_plaintext};
+pub use put::bundle::PreparedBundle;
 pub use put::{FileReport, PutOptions, PutSummary, StoredFile};
 pub use put_progress::{PutCounts, PutProgress};
 pub use quote::Quote;
@@ -64,6 +65,8 @@ pub enum ArchiveError {
     Client(#[from] ClientError),
     #[error(transparent)]
     Receipt(#[from] ReceiptError),
+    #[error(transparent)]
+    Bundle(#[from] zinvault_catalog::BundleError),
     #[error("cannot {action} {path:?}: {cause}")]
     Io { action: &'static str, path: PathBuf, cause: std::io::Error },
     #[error("no result within the timeout of {timeout_s} s; the same command resumes without paying twice")]

@@ -87,6 +87,12 @@ pub(super) fn build_root(path: &Path, name: Option<ArchivePath>) -> Result<Root,
     Ok(Root { path: path.to_owned(), name, origin: compute_origin(path), claim: None })
 }
 
+/// Gives `path` its last component in `directory`.
+pub(super) fn build_nested_root(path: &Path, directory: &ArchivePath) -> Result<Root, ArchiveError> {
+    let name = ArchivePath::new([directory.as_bytes(), b"/", get_base_name(path).as_bytes()].concat());
+    build_root(path, Some(name.with_path("store", path)?))
+}
+
 /// A manifest does not record its local path. Its entries count as those of `root` if most of those that `root`
 /// overlaps have equal content.
 async fn find_overlap(scan: &Scan, root: &Root, view: &View) -> Overlap {
@@ -183,7 +189,7 @@ fn is_from_subtree(entry: &Entry, root: &Root) -> bool {
 }
 
 /// An equal file of another local path keeps its origin. Otherwise the next version from `root` would replace it.
-fn build_naming(
+pub(super) fn build_naming(
     path: Option<&ArchivePath>,
     old_entry: Option<&Entry>,
     file_id: FileId,

@@ -3,6 +3,7 @@
 //! Run again, it skips readable files with a valid local receipt, and the upload's own look-up finds the deals that
 //! were paid for without a receipt reaching the disk.
 
+pub(crate) mod bundle;
 pub(crate) mod listing;
 mod receipts;
 
@@ -22,7 +23,7 @@ use zinvault_client::receipt::{Receipt, ReceiptForm};
 use zinvault_client::{ClientError, Network, UploadRequest};
 
 use self::listing::{FILES_PER_WRITE, SavedFile};
-use super::naming::{build_root, has_other_shape, select_roots};
+use super::naming::{build_nested_root, build_root, has_other_shape, select_roots};
 use super::put_progress::FileProgress;
 use super::scan::{Root, Scan, ScanTotals, ScannedContent, ScannedFile};
 use super::stable_file::QUIET_PERIOD;
@@ -45,7 +46,7 @@ const MIN_STORE_RATE: u64 = 500_000;
 pub struct PutOptions {
     /// Whether the catalog gets the files' paths. It lists their deals in any case.
     pub store_manifest: bool,
-    /// The path in the catalog of each given path, in place of its last component.
+    /// The path in the catalog of the one given path, in place of its last component, or the directory of several.
     pub root_name: Option<ArchivePath>,
     /// How long a small file may wait for its receipt.
     pub timeout: Duration,
@@ -189,6 +190,9 @@ impl Archive {
         let root_paths = scan.remove_excluded_paths(paths, catalog_directory.as_deref().and_then(Path::parent));
         let roots = match &options.root_name {
             None if options.store_manifest => select_roots(&scan, &root_paths, &view).await?,
+            Some(directory) if paths.len() > 1 => {
+                root_paths.iter().map(|path| build_nested_root(path, directory)).collect::<Result<_, _>>()?
+            }
             name => root_paths.iter().map(|path| build_root(path, name.clone())).collect::<Result<_, _>>()?,
         };
         let scan = Arc::new(self.apply_privacy(scan.with_roots(roots), options, &view).await?);

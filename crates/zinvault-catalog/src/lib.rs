@@ -19,6 +19,7 @@
 //! # }
 //! ```
 
+mod bundle;
 mod checkpoint;
 mod compaction;
 mod condition;
@@ -65,6 +66,7 @@ use zinvault_client::{AccountKey, ClientError};
 
 use zinvault_ledger::ids::{AccountId, FileId, Height};
 
+pub use bundle::{BundleError, BundleFile, BundlePlan, BundleUpload, fetch_bundle_receipt};
 pub use condition::{Condition, EtagSet};
 
 pub use manifest::{ArchivePath, ManifestEntry, encode_manifest};

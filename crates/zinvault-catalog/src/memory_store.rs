@@ -142,6 +142,7 @@ impl CatalogStore for MemoryStore {
         account: &Arc<AccountKey>,
         bytes: Bytes,
         listing: Option<Bytes>,
+        _: Option<zinvault_ledger::reservation::ReservationTag>,
     ) -> Result<SavedEntry, ClientError> {
         while self.0.lock().authenticate_account(account)?.catalog_log.count_locations() >= MAX_LOG_LOCATIONS {
             self.0.lock().refusal_count += 1;

@@ -11,6 +11,7 @@
 //! | `F` file id, 3, nonce, path | the file's size and perhaps a token's name; the path got this content |
 //! | `F` file id, 4, height | the proofs of the receipt of a renewal that was renewed again |
 //! | `F` file id, 5, nonce, path | as with 3, for a write that was rejected |
+//! | `F` file id, 6 | the paths and the acceptance of the bundle whose index it is |
 //! | `L` id | a [`Revision`](crate::Revision) |
 //! | `N` path | the current content, or none after a deletion |
 //! | `R` path | whether the files at and below the path are renewed |
@@ -56,6 +57,7 @@ const RECEIPT_TAG: u8 = 2;
 const VERSION_TAG: u8 = 3;
 const RENEWAL_RECEIPT_TAG: u8 = 4;
 const REJECTED_VERSION_TAG: u8 = 5;
+const BUNDLE_TAG: u8 = 6;
 /// A nonce keeps a change apart from other changes of the same path.
 pub(crate) const NONCE_LENGTH: usize = 4;
 
@@ -115,6 +117,10 @@ pub fn get_root_name(path: &[u8]) -> &[u8] {
 
 fn build_file_key(file_id: &FileId, tag: u8, suffix: &[u8]) -> Vec<u8> {
     [&[FILE_SECTION][..], &file_id.0, &[tag], suffix].concat()
+}
+
+pub(crate) fn build_bundle_key(bundle_id: &FileId) -> Vec<u8> {
+    build_file_key(bundle_id, BUNDLE_TAG, &[])
 }
 
 pub(crate) fn build_deal_key(deal: &DealEntry) -> Vec<u8> {

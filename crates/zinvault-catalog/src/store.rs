@@ -14,6 +14,7 @@ use zinvault_ledger::catalog_log::{LogLocation, STANDALONE_ENTRY_SEQUENCE};
 use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::{AccountId, Credits, FileId, Height, VolumeId};
 use zinvault_ledger::records::AccountAction;
+use zinvault_ledger::reservation::ReservationTag;
 
 /// A wait for the state of some height ends after this many reads, which take six time units.
 const MAX_STATE_READS: usize = 120;
@@ -64,6 +65,7 @@ pub trait CatalogStore: Send + Sync {
         account: &Arc<AccountKey>,
         entry: Bytes,
         listing: Option<Bytes>,
+        reservation: Option<ReservationTag>,
     ) -> Result<SavedEntry, ClientError>;
 
     /// Returns once `action` or another record has used `nonce`.
@@ -156,6 +158,7 @@ impl CatalogStore for NetworkStore {
         account: &Arc<AccountKey>,
         entry: Bytes,
         listing: Option<Bytes>,
+        reservation: Option<ReservationTag>,
     ) -> Result<SavedEntry, ClientError> {
         let request = match listing {
             Some(file) => {
@@ -166,7 +169,7 @@ impl CatalogStore for NetworkStore {
                 ..UploadRequest::from_bytes(account.clone(), entry)
             },
         };
-        Ok((&self.get_client()?.save_catalog_file(request).await?).into())
+        Ok((&self.get_client()?.save_catalog_file(UploadRequest { reservation, ..request }).await?).into())
     }
 
     async fn submit_action(&self, account: &AccountKey, nonce: u64, action: AccountAction) -> Result<(), ClientError> {

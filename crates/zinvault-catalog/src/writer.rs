@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
+use tokio::sync::SetOnce;
 use tokio::time::Instant;
 use zinvault_client::ClientError;
 use zinvault_client::wire::{ErrorCode, WireError};
@@ -17,6 +18,7 @@ use zinvault_ledger::catalog_log::{LogPosition, MAX_ENTRY_BYTES};
 use zinvault_ledger::codec;
 use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::{Credits, FileId, Height};
+use zinvault_ledger::reservation::ReservationTag;
 
 use crate::entry::LogEntry;
 use crate::records::{KeyHash, hash_path};
@@ -41,6 +43,8 @@ pub struct PendingWrite {
     /// Replaces `entry` on the network, for a write that an earlier release has spooled.
     pub(crate) legacy_write: Option<Box<legacy::StampedWrite>>,
     pub(crate) is_resumed: bool,
+    /// Set if its entries are paid from the reservation of a bundle.
+    pub(crate) reservation: Option<ReservationTag>,
     /// The hash of the entry that was sent last, while it may be on its way to the log.
     sent_entry_id: Mutex<Option<FileId>>,
     /// What its saved attempts have cost, except one that is attached to a file's deal.
@@ -221,6 +225,7 @@ impl Catalog {
             entry,
             legacy_write: None,
             is_resumed: false,
+            reservation: None,
             sent_entry_id: Mutex::default(),
             standalone_price: Arc::default(),
             may_retry: true.into(),
@@ -237,16 +242,26 @@ impl Catalog {
         if write.is_resumed {
             return write.entry.clone();
         }
+        LogEntry { if_version: self.wait_for_version(&write.state.if_version).await, ..write.entry.clone() }
+    }
+
+    /// Reads the log's length unless it is recent, so that a write which begins soon need not wait for that.
+    pub async fn prefetch_version(&self) {
+        let version = self.session.lock().get_version();
+        self.wait_for_version(&version).await;
+    }
+
+    async fn wait_for_version(&self, version: &SetOnce<LogPosition>) -> LogPosition {
         let read_log = async {
             let _guard = self.tail.read_lock.lock().await;
             Box::pin(self.extend_tail(0)).await
         };
         tokio::select! {
             biased;
-            _ = write.state.if_version.wait() => {}
+            _ = version.wait() => {}
             _ = tokio::time::timeout(VERSION_TIMEOUT, read_log) => self.session.lock().set_end_position(0),
         }
-        LogEntry { if_version: *write.state.if_version.wait().await, ..write.entry.clone() }
+        *version.wait().await
     }
 
     /// Builds the attempt that this process sends first.
@@ -282,6 +297,13 @@ impl Catalog {
             versions.horizon = LogPosition::MAX;
         }
         (versions, end_position, view.check_complete())
+    }
+
+    /// Returns whether an attempt of the resumed `write` is known to have changed all of its paths.
+    pub(crate) async fn is_write_applied(&self, write: &PendingWrite) -> bool {
+        let (keys, if_version) = (&write.registration.0, write.entry.if_version);
+        let (versions, ..) = self.read_versions(keys, if_version).await;
+        keys.iter().all(|key| versions.find_outcome(key, write.get_id(), if_version) == Status::Applied)
     }
 
     pub(crate) fn encrypt_entry(&self, plaintext: Vec<u8>) -> Result<Bytes, ClientError> {
@@ -345,7 +367,7 @@ impl Catalog {
         };
         let price = self.store.compute_entry_price(entry.len() as u64, listing_file.is_some())
             + listing_file.as_ref().map_or(0, |file| self.store.compute_price(file.len() as u64));
-        let saving = self.store.write_entry(&self.account, entry, listing_file.clone());
+        let saving = self.store.write_entry(&self.account, entry, listing_file.clone(), write.reservation);
         let saved = self.compaction.watch_write(saving).await.inspect_err(|_| write.mark_settled())?;
         write.standalone_price.fetch_add(price, Ordering::Relaxed);
         if let Some(file) = listing_file {

@@ -189,8 +189,9 @@ impl Client {
     ///
     /// Every node keeps the headers for this, so it needs no holder and also works after the file has expired.
     pub async fn refresh_receipt(&self, receipt: &Receipt) -> Result<Receipt, ClientError> {
-        let chain = self.proofs.fetch_current_proof(receipt.get_chain_request()).await?;
-        receipt.replace_chain_proof(chain).map_err(|error| {
+        let fetch_proof = async |request| self.proofs.fetch_current_proof(request).await.map(|chain| (request, chain));
+        let chains = futures::future::try_join_all(receipt.list_chain_requests().into_iter().map(fetch_proof)).await?;
+        receipt.replace_chain_proofs(&chains.into_iter().collect()).map_err(|error| {
             let message = format!("the receipt is not on the network's final chain: {error}");
             ClientError::Refused(WireError::new(ErrorCode::InvalidReceipt, message))
         })

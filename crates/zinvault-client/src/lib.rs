@@ -18,6 +18,7 @@
 
 mod account;
 mod audit;
+pub mod bundle;
 mod chain;
 mod client;
 pub mod config;

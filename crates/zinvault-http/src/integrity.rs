@@ -117,7 +117,7 @@ fn parse_trailers(trailers: &HeaderMap) -> Result<Vec<StatedDigest>, WireError> 
 }
 
 /// The checks that are due at the end of a body.
-struct DigestChecks {
+pub struct DigestChecks {
     stated_digests: Vec<StatedDigest>,
     hashers: BTreeMap<String, Hasher>,
     /// The digest fields that the `Trailer` header announces.
@@ -125,7 +125,8 @@ struct DigestChecks {
 }
 
 impl DigestChecks {
-    fn from_headers(headers: &HeaderMap) -> Result<Self, WireError> {
+    /// Fails if `headers` state a digest or an encoding that cannot be honoured.
+    pub fn from_headers(headers: &HeaderMap) -> Result<Self, WireError> {
         let stated_digests = parse_fields(headers)?;
         let names = headers.get_all(header::TRAILER).iter().flat_map(|value| value.to_str().unwrap_or("").split(','));
         let announced_names: Vec<_> =
@@ -143,7 +144,13 @@ impl DigestChecks {
         Ok(Self { stated_digests, hashers, announced_names })
     }
 
-    fn compare_digests(&self) -> Result<(), WireError> {
+    /// Adds the next bytes of the body.
+    pub fn hash_bytes(&mut self, bytes: &[u8]) {
+        self.hashers.values_mut().for_each(|hasher| hasher.update(bytes));
+    }
+
+    /// Fails unless the body has every stated digest.
+    pub fn compare_digests(&self) -> Result<(), WireError> {
         let is_stated = |name: &String| self.stated_digests.iter().any(|stated| stated.field_name == **name);
         if let Some(name) = self.announced_names.iter().find(|name| !is_stated(name)) {
             return Err(build_refusal(format!("the announced trailer {name} did not arrive")));
@@ -180,7 +187,7 @@ impl HttpBody for CheckedBody {
             return Poll::Ready(None);
         };
         if let Some(bytes) = frame.data_ref() {
-            checks.hashers.values_mut().for_each(|hasher| hasher.update(bytes));
+            checks.hash_bytes(bytes);
         } else if let Some(trailers) = frame.trailers_ref() {
             checks.stated_digests.extend(parse_trailers(trailers).map_err(axum::Error::new)?);
         }

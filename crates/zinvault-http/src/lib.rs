@@ -22,7 +22,7 @@ use zinvault_wire::{ErrorCode, MAX_REQUEST_LENGTH, Request, WireError};
 pub use accept::{HttpServer, bind_listener, tune_sender};
 pub use blocking::run_blocking;
 pub use body::{convert_body_error, discard_body, read_body};
-pub use integrity::check_body_fields;
+pub use integrity::{DigestChecks, check_body_fields};
 pub use memory::{limit_arenas, release_memory_periodically};
 pub use metering::MeteredSocket;
 

@@ -85,7 +85,7 @@ impl Receipt {
         serde_json::json!(self.0.to_document(ReceiptForm::Standalone)).to_string()
     }
 
-    /// Raises `VerificationError` unless the file at `path` is the receipt's.
+    /// Raises `VerificationError` unless the file at `path` is the receipt's, or one of its bundle.
     ///
     /// A private file's plaintext needs the text of its exported `file_key`, or the account's `key_file`.
     #[pyo3(signature = (path, *, file_key = None, key_file = None))]
@@ -102,10 +102,13 @@ impl Receipt {
         python.detach(|| {
             let (file, expected) = (hash_plaintext(&path)?, FileDigest::from(self.0.entry()));
             let secrets = account.iter().flat_map(|account| account.list_secrets());
-            let keys = file_key.into_iter().chain(secrets.map(|secret| file.derive_key(&secret)));
-            if file.digest == expected || file.is_stored_as(&expected, keys)? {
-                return Ok(());
+            let keys = Vec::from_iter(file_key.into_iter().chain(secrets.map(|secret| file.derive_key(&secret))));
+            for candidate in self.0.get_bundle().map_or(std::slice::from_ref(&expected), |saved| &saved.bundle.files) {
+                if file.digest == *candidate || file.is_stored_as(candidate, keys.clone())? {
+                    return Ok(());
+                }
             }
+            let expected = self.0.get_bundle().map_or(expected.to_string(), |_| "a file of the bundle".into());
             let message = format!("{path:?} does not match the receipt: it has {}, expected {expected}", file.digest);
             Err(VerificationError::new_err(message))
         })

@@ -34,7 +34,7 @@ pub fn list_cases() -> Vec<Case> {
         build_history_case(),
         build_chunk_case(),
     ];
-    cases.extend(build_receipt_cases().into_iter().chain(build_content_cases()));
+    cases.extend(build_receipt_cases().into_iter().chain(build_bundle_cases()).chain(build_content_cases()));
     cases
 }
 
@@ -82,6 +82,33 @@ pub fn build_receipt_proofs() -> ReceiptProofs {
 fn verify_receipt((deal, saved, chain): ReceiptProofs) -> Option<Receipt> {
     let shared = SharedProof::verify(&chain, &FIXTURE.trust_founders(), FIXTURE.genesis.parameters.confirmation_depth);
     Receipt::new(deal, VolumeProof::verify(saved, Arc::new(shared.ok()?)).ok()?).ok()
+}
+
+/// A bundle's index, and a gateway's response for a pending bundle.
+fn build_bundle_cases() -> [Case; 2] {
+    use zinvault_client::bundle::Bundle;
+    use zinvault_client::receipt::{Acceptance, BundleDocument, verify_acceptance_json};
+
+    let account = zinvault_client::AccountKey::new(zinvault_ledger::crypto::Keyring::from_seed(&[1; 32]), None);
+    let files = ["a", "b/c"].map(|path| (path.to_owned(), zinvault_client::FileDigest::from_bytes(path.as_bytes())));
+    let (bundle, network_id) = (Bundle::new(&account, files.into()).unwrap(), *FIXTURE.genesis_state.network_id());
+    let acceptance = Acceptance { account_id: account.id, digest: bundle.compute_digest(), accepted_at_ms: 1 };
+    let response = serde_json::json!({
+        "file_id": acceptance.digest.file_id,
+        "acceptance": acceptance.sign(network_id, &account.keyring).to_document(),
+        "bundle": BundleDocument::from(&bundle),
+    });
+    [
+        Case::new([bundle.encode_index().into()], |input| {
+            Bundle::decode_index(input).inspect(|found| assert!(found.encode_index().as_bytes() == input)).is_some()
+        }),
+        Case::new([response.to_string().into()], move |input| {
+            let Ok((signed, found)) = verify_acceptance_json(input, network_id) else { return false };
+            assert_eq!(signed.acceptance, acceptance);
+            assert!(found.is_none_or(|found| found == bundle || found == bundle.without_paths()));
+            true
+        }),
+    ]
 }
 
 /// The binary case reaches the proofs without Base64 in between.

@@ -269,7 +269,7 @@ async fn entry_of_a_later_format_is_an_error_and_is_never_absorbed() {
     assert!(as_earlier_release.is_err() && fixture.get_account().catalog_log.locations.len() == 1);
     let plaintext = [&[1; 21][..], &u32::MAX.to_le_bytes(), &[2], &[0; 200]].concat();
     let entry = fixture.open_catalog().secret.encrypt_entry(plaintext);
-    fixture.store.write_entry(&fixture.account, entry.into(), None).await.unwrap();
+    fixture.store.write_entry(&fixture.account, entry.into(), None, None).await.unwrap();
     assert_eq!(fixture.describe_catalog().await, "a=1!");
 
     fixture.publish_file("b", &make_deal(2)).await;

@@ -13,7 +13,7 @@ impl Fixture {
     }
 
     pub(super) async fn save_entry(&self, entry: bytes::Bytes) {
-        self.store.write_entry(&self.account, entry, None).await.unwrap();
+        self.store.write_entry(&self.account, entry, None, None).await.unwrap();
     }
 
     pub(super) async fn count_versions(&self, number: u64) -> usize {

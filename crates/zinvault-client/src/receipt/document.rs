@@ -7,7 +7,7 @@ use serde_json::Value;
 use zinvault_ledger::ids::{AccountId, Credits, DealId, FileId, Height, NetworkId, OperatorId, VolumeId};
 use zinvault_ledger::{Hash, codec};
 
-use super::{RECEIPT_VERSION, Receipt};
+use super::{AcceptanceDocument, BundleDocument, RECEIPT_VERSION, Receipt};
 use crate::time::format_timestamp;
 
 /// Whether a receipt's JSON form embeds the chain proof.
@@ -44,6 +44,11 @@ pub struct ReceiptDocument {
     pub volume_id: VolumeId,
     pub replicas: Vec<ReplicaDocument>,
     pub proofs: ProofsDocument,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub acceptance: Option<AcceptanceDocument>,
+    /// Present if the file is a bundle's index.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub bundle: Option<BundleDocument>,
 }
 
 /// One sealed copy in a [`ReceiptDocument`].
@@ -71,10 +76,16 @@ pub struct ProofsDocument {
 impl Receipt {
     /// Describes what the receipt proves: its fields without the proofs, and the time of the block with the last copy.
     pub fn to_summary(&self) -> Value {
-        let mut summary = serde_json::json!(self.to_document(ReceiptForm::Compact));
+        let mut summary = serde_json::json!(self.to_plain().to_document(ReceiptForm::Compact));
         summary.as_object_mut().and_then(|fields| fields.remove("proofs"));
         summary["valid"] = true.into();
         summary["saved_at"] = format_timestamp(self.shared_proof().seal_time_ms).into();
+        if let Some(signed) = self.get_acceptance() {
+            summary["acceptance"] = signed.to_summary(signed.has_first_key());
+        }
+        if let Some(saved) = self.get_bundle() {
+            summary["bundle"] = saved.to_summary(self.entry());
+        }
         summary
     }
 
@@ -108,6 +119,8 @@ impl Receipt {
                 chain: (form == ReceiptForm::Standalone).then(|| shared.base64.clone()),
                 chain_hash: (form == ReceiptForm::Compact).then_some(shared.hash),
             },
+            acceptance: self.get_acceptance().map(|signed| signed.to_document()),
+            bundle: self.get_bundle().map(|saved| saved.to_document(shared.hash)),
         }
     }
 }

@@ -1,10 +1,13 @@
 //! Receipts, and the verified proofs that they consist of.
 
+mod acceptance;
+mod bundle;
 mod current_deals;
 mod document;
 mod search;
 mod verifier;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use base64::Engine;
@@ -12,11 +15,13 @@ use base64::engine::general_purpose::STANDARD as BASE64;
 use zinvault_ledger::certificate::BlockRef;
 use zinvault_ledger::crypto::{SignatureCheck, verify_signatures};
 use zinvault_ledger::deal::{DealEntry, DealProof};
-use zinvault_ledger::ids::{Credits, NetworkId};
+use zinvault_ledger::ids::{AccountId, Credits, FileId, NetworkId};
 use zinvault_ledger::light::{ChainProof, ChainProofError, TrustedVoters, VerifiedChain};
 use zinvault_ledger::saved::{Saved, SavedError, SavedProof, VerifiedSaved};
 use zinvault_ledger::{Hash, codec};
 
+pub use self::acceptance::{Acceptance, AcceptanceDocument, SignedAcceptance, verify_acceptance_json};
+pub use self::bundle::{BundleDocument, BundleFileDocument, SavedBundle};
 pub use self::document::{ProofsDocument, ReceiptDocument, ReceiptForm, ReplicaDocument};
 pub(crate) use self::search::{ReceiptSearch, build_pending_error};
 pub use self::verifier::ReceiptVerifier;
@@ -47,6 +52,12 @@ pub enum ReceiptError {
     Chain(#[from] ChainProofError),
     #[error(transparent)]
     Saved(#[from] SavedError),
+    #[error("the acceptance has been altered: its signature does not cover its fields")]
+    InvalidAcceptance,
+    #[error("the acceptance is for another upload: that of file {file_id} by account {account_id}")]
+    ForeignAcceptance { account_id: AccountId, file_id: FileId },
+    #[error("the bundle is invalid: {0}")]
+    InvalidBundle(&'static str),
     #[error("field {field} is {found}, but the proofs give {expected}")]
     FieldMismatch { field: String, found: String, expected: String },
 }
@@ -134,6 +145,13 @@ pub struct ReceiptProofs {
     pub saved: SavedProof,
 }
 
+/// The parts that few receipts have.
+#[derive(Debug, Clone, Default)]
+struct Annex {
+    acceptance: Option<SignedAcceptance>,
+    bundle: Option<SavedBundle>,
+}
+
 /// Verified evidence that a file is saved.
 #[derive(Debug, Clone)]
 pub struct Receipt {
@@ -141,13 +159,14 @@ pub struct Receipt {
     volume: Arc<VolumeProof>,
     catalog_entry_id: Option<Hash>,
     catalog_entry_price: Credits,
+    annex: Option<Arc<Annex>>,
 }
 
 impl Receipt {
     /// Checks that the three copies of `volume` cover `deal`.
     pub fn new(deal: DealProof, volume: Arc<VolumeProof>) -> Result<Self, SavedError> {
         volume.verified.verify_deal(&deal)?;
-        Ok(Self { deal: Arc::new(deal), volume, catalog_entry_id: None, catalog_entry_price: 0 })
+        Ok(Self { deal: Arc::new(deal), volume, catalog_entry_id: None, catalog_entry_price: 0, annex: None })
     }
 
     /// Checks that the three copies also cover the catalog entry of `proof`, if there is one.
@@ -156,6 +175,27 @@ impl Receipt {
         let Some(proof) = proof.filter(is_attached) else { return Ok(self) };
         self.volume.verified.verify_deal(proof)?;
         Ok(Self { catalog_entry_id: Some(proof.entry.file_id), catalog_entry_price: proof.entry.price, ..self })
+    }
+
+    /// Adds `acceptance`, if there is one. It must be that of the receipt's account and file.
+    pub fn with_acceptance(mut self, acceptance: Option<SignedAcceptance>) -> Result<Self, ReceiptError> {
+        if let Some(Acceptance { account_id, digest, .. }) = acceptance.map(|signed| signed.acceptance) {
+            if (account_id, digest) != (self.entry().account_id, self.entry().into()) {
+                return Err(ReceiptError::ForeignAcceptance { account_id, file_id: digest.file_id });
+            }
+            Arc::make_mut(self.annex.get_or_insert_default()).acceptance = acceptance;
+        }
+        Ok(self)
+    }
+
+    /// Returns the organization's own statement of when it accepted the file, if the receipt has one.
+    pub fn get_acceptance(&self) -> Option<SignedAcceptance> {
+        self.annex.as_ref()?.acceptance
+    }
+
+    /// Returns the receipt without an acceptance, and that of a bundle's index without its files.
+    pub fn to_plain(&self) -> Self {
+        Self { annex: None, ..self.clone() }
     }
 
     /// Returns the hash of the catalog entry that is proven to be saved with the file.
@@ -196,10 +236,25 @@ impl Receipt {
         ChainProofRequest { seal_height: self.saved().seal_height(), outcome_height: self.volume.proof.outcome_height }
     }
 
-    /// Proves the same deal and copies with `chain`. Fails unless `chain` has the receipt's blocks.
-    pub(crate) fn replace_chain_proof(&self, chain: Arc<SharedProof>) -> Result<Self, ReceiptError> {
+    /// Lists the requests for the chain proofs of the receipt, and of the files of its bundle.
+    pub(crate) fn list_chain_requests(&self) -> BTreeSet<ChainProofRequest> {
+        let file_receipts = self.get_bundle().into_iter().flat_map(|saved| &saved.receipts);
+        file_receipts.chain([self]).map(Self::get_chain_request).collect()
+    }
+
+    /// Proves the same deals and copies with `chains`, which answers [`Self::list_chain_requests`]. Fails unless they
+    /// have the receipt's blocks.
+    pub(crate) fn replace_chain_proofs(
+        &self,
+        chains: &BTreeMap<ChainProofRequest, Arc<SharedProof>>,
+    ) -> Result<Self, ReceiptError> {
+        let chain = chains[&self.get_chain_request()].clone();
         let [found, expected] = [self.shared_proof(), &chain].map(|proof| proof.seal_block().hash.to_string().into());
         compare_fields("block_hash", &found, &expected)?;
-        Ok(Self::new(DealProof::clone(&self.deal), VolumeProof::verify(self.volume.proof.clone(), chain)?)?)
+        let receipt = Self::new(DealProof::clone(&self.deal), VolumeProof::verify(self.volume.proof.clone(), chain)?)?;
+        let receipt = receipt.with_acceptance(self.get_acceptance())?;
+        let Some(SavedBundle { bundle, receipts }) = self.get_bundle() else { return Ok(receipt) };
+        let receipts: Vec<_> = receipts.iter().map(|it| it.replace_chain_proofs(chains)).collect::<Result<_, _>>()?;
+        receipt.with_bundle(bundle.clone(), &receipts)
     }
 }

@@ -15,7 +15,8 @@ use zinvault_ledger::light::TrustedVoters;
 use zinvault_ledger::{Hash, codec};
 
 use super::{
-    ProofsDocument, RECEIPT_VERSION, Receipt, ReceiptDocument, ReceiptError, ReceiptForm, SharedProof, VolumeProof,
+    BundleDocument, ProofsDocument, RECEIPT_VERSION, Receipt, ReceiptDocument, ReceiptError, ReceiptForm, SharedProof,
+    VolumeProof,
 };
 use crate::wire::{ChainProofRequest, Request};
 
@@ -47,30 +48,57 @@ impl ReceiptVerifier {
         read_chain_proof: impl FnOnce(&Hash) -> std::io::Result<String>,
     ) -> Result<Receipt, ReceiptError> {
         let document: ReceiptDocument = serde_json::from_slice(json).map_err(ReceiptError::Json)?;
+        let mut receipt = self.verify_proofs(&document, read_chain_proof)?;
+        if let Some(bundle) = &document.bundle {
+            receipt = self.verify_bundle(receipt, bundle)?;
+        }
+        let acceptance = document.acceptance.as_ref().map(|acceptance| acceptance.verify(self.trusted.network_id));
+        let receipt = receipt.with_acceptance(acceptance.transpose()?)?;
+
+        let form = if document.proofs.chain.is_some() { ReceiptForm::Standalone } else { ReceiptForm::Compact };
+        let found = serde_json::from_slice(json).map_err(ReceiptError::Json)?;
+        let expected = serde_json::to_value(receipt.to_document(form)).map_err(ReceiptError::Json)?;
+        compare_fields("", &found, &expected)?;
+        Ok(receipt)
+    }
+
+    fn verify_bundle(&self, index_receipt: Receipt, document: &BundleDocument) -> Result<Receipt, ReceiptError> {
+        let bundle = document.verify_index(index_receipt.entry().account_id, index_receipt.entry().into())?;
+        let read_chain_proof = |hash: &Hash| match index_receipt.shared_proof() {
+            proof if proof.hash == *hash => Ok(proof.base64.clone()),
+            _ => document.chain_proofs.get(hash).cloned().ok_or_else(|| std::io::Error::other("the bundle lacks it")),
+        };
+        let file_documents = document.files.iter().filter_map(|file| file.receipt.as_deref());
+        let receipts: Result<Vec<_>, _> = file_documents.map(|it| self.verify_proofs(it, read_chain_proof)).collect();
+        index_receipt.with_bundle(bundle, &receipts?)
+    }
+
+    /// Verifies the proofs of `document`, and none of its readable fields.
+    fn verify_proofs(
+        &self,
+        document: &ReceiptDocument,
+        read_chain_proof: impl FnOnce(&Hash) -> std::io::Result<String>,
+    ) -> Result<Receipt, ReceiptError> {
         if document.version != RECEIPT_VERSION {
             return Err(ReceiptError::UnsupportedVersion { found: document.version });
         }
         if document.network_id != self.trusted.network_id {
             return Err(ReceiptError::WrongNetwork { found: document.network_id, expected: self.trusted.network_id });
         }
-        let ProofsDocument { deal, saved, chain, chain_hash } = document.proofs;
-        let (form, chain) = match (chain, chain_hash) {
-            (Some(chain), _) => (ReceiptForm::Standalone, chain),
+        let ProofsDocument { deal, saved, chain, chain_hash } = &document.proofs;
+        let chain = match (chain, *chain_hash) {
+            (Some(chain), _) => self.verify_chain_proof(chain)?,
             (None, Some(chain_hash)) => {
                 let to_error = |cause| ReceiptError::MissingChainProof { chain_hash, cause };
-                (ReceiptForm::Compact, read_chain_proof(&chain_hash).map_err(to_error)?)
+                self.verify_chain_proof(&read_chain_proof(&chain_hash).map_err(to_error)?)?
             }
             (None, None) => return Err(ReceiptError::MalformedProof { field: "chain", cause: "it is missing".into() }),
         };
-        let volume = VolumeProof::verify(decode_proof("saved", &saved)?, self.verify_chain_proof(&chain)?)?;
-        let receipt = Receipt::new(decode_proof("deal", &deal)?, volume)?;
+        let volume = VolumeProof::verify(decode_proof("saved", saved)?, chain)?;
+        let receipt = Receipt::new(decode_proof("deal", deal)?, volume)?;
         if receipt.entry().is_catalog_entry() {
             return Err(ReceiptError::CatalogEntry);
         }
-
-        let found = serde_json::from_slice(json).map_err(ReceiptError::Json)?;
-        let expected = serde_json::to_value(receipt.to_document(form)).map_err(ReceiptError::Json)?;
-        compare_fields("", &found, &expected)?;
         Ok(receipt)
     }
 

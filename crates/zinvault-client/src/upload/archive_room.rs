@@ -24,7 +24,7 @@ impl Client {
 
     /// The hints of the followed nodes cost no request. They only start a survey, at most once in a time unit, so a
     /// minority of the operators cannot cause a refusal.
-    async fn check_archive_room(&self, size: u64) -> Result<(), WireError> {
+    pub(crate) async fn check_archive_room(&self, size: u64) -> Result<(), WireError> {
         let nodes = self.light_client.list_followed_nodes();
         let mut hints = Vec::from_iter(nodes.iter().filter_map(|node| *node.archive_room_bytes.lock()));
         hints.sort_unstable();

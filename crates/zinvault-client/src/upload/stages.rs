@@ -31,7 +31,7 @@ impl Stage {
     pub const NAMES: [&str; 7] = ["spool", "lookup", "transfer", "deal_block", "saved_block", "confirmation", "proof"];
 
     /// Returns the last stage that has ended at `progress`.
-    pub(super) fn from_progress(progress: Progress) -> Option<Self> {
+    pub(crate) fn from_progress(progress: Progress) -> Option<Self> {
         match progress {
             Progress::Sending => None,
             Progress::Sent => Some(Self::Transfer),

@@ -1,5 +1,6 @@
 //! `zinvault bench`: open-loop load through a local network's gateways, with every answer checked.
 
+mod bundles;
 mod chain;
 mod failure;
 mod host_usage;
@@ -82,6 +83,8 @@ pub struct Arguments {
     timeout_intervals: u32,
     #[command(flatten)]
     migration: migration::MigrationArguments,
+    #[command(flatten)]
+    bundles: bundles::BundleArguments,
     #[command(flatten)]
     fault: failure::FaultArguments,
     /// Connections for each of uploads, receipts and reads. A request that waits for one is timed from its schedule.
@@ -310,7 +313,7 @@ async fn measure_cluster(run: &Arc<Run>, read_runtime: &Runtime) -> Result<Outco
 }
 
 async fn run_uploads(run: &Arc<Run>) -> Result<()> {
-    tokio::try_join!(send_filings(run), migration::send_migration(run))?;
+    tokio::try_join!(send_filings(run), migration::send_migration(run), bundles::send_bundles(run))?;
     tokio::time::sleep_until(run.start_time + run.schedule.get_duration()).await;
     run.uploads.close();
     run.uploads.wait().await;

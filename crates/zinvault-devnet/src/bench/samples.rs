@@ -81,6 +81,7 @@ pub struct HostSamples {
     /// The filings.
     pub uploads: Vec<UploadSample>,
     pub migrated_files: Vec<UploadSample>,
+    pub bundles: Vec<UploadSample>,
     pub blocks: Vec<BlockSample>,
     pub saving_series: Vec<SavingSeries>,
     pub usage: HostUsage,
@@ -118,6 +119,7 @@ impl HostSamples {
             uploads: statistics.saved_files.iter().map(UploadSample::from).collect(),
             migration_refusal_count: statistics.migration_refusal_count,
             migrated_files: statistics.migrated_files.iter().map(UploadSample::from).collect(),
+            bundles: statistics.bundles.iter().map(UploadSample::from).collect(),
             blocks: blocks
                 .into_iter()
                 .map(|((height, hash), arrivals)| BlockSample { height, hash, arrivals })

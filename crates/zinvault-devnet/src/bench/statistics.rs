@@ -143,6 +143,8 @@ pub struct Statistics {
     /// The filings, in the order in which their receipts were verified.
     pub saved_files: Vec<SavedFile>,
     pub migrated_files: Vec<SavedFile>,
+    /// Each with the id of its index, and the size of all its files.
+    pub bundles: Vec<SavedFile>,
     pub receipt_blocks: BTreeMap<Height, ReceiptBlock>,
 }
 
@@ -159,9 +161,14 @@ impl Statistics {
         self.migration_refusal_count += u64::from(class == UploadClass::Migration);
     }
 
-    /// Fails if an earlier receipt names another block at the same height.
+    /// Counts `receipt`, and does [`Self::record_block`].
     pub fn record_receipt(&mut self, receipt: &Receipt) -> Result<()> {
         self.receipt_count += 1;
+        self.record_block(receipt)
+    }
+
+    /// Fails if an earlier receipt names another block at the same height.
+    pub fn record_block(&mut self, receipt: &Receipt) -> Result<()> {
         let (entry, block) = (receipt.entry(), receipt.shared_proof().seal_block());
         let new_block = ReceiptBlock { hash: block.hash, first_deal_ms: entry.recorded_at_ms };
         let known_block = self.receipt_blocks.entry(block.height).or_insert(new_block);

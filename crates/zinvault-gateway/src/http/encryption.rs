@@ -4,6 +4,7 @@ use std::io::{self, Seek};
 use std::sync::mpsc::sync_channel;
 
 use rustix::fs::{FallocateFlags, fallocate};
+use zinvault_catalog::Catalog;
 use zinvault_client::encryption::{FileKey, Plaintext};
 use zinvault_client::wire::WireError;
 use zinvault_client::{Content, FileDigest};
@@ -36,20 +37,30 @@ pub(super) async fn encrypt_body(
             plaintext.encrypt_pieces(&key, append_piece).map_err(to_disk_error)?;
             Ok((FileDigest::from_bytes(&ciphertext), ReceivedBody::Memory(ciphertext)))
         }
-        ReceivedBody::File(writer) => {
-            let open_file = move || {
-                let mut file = writer.into_temporary_file()?;
-                Ok((file.stream_position()? - digest.size, file))
-            };
-            let (offset, file) = run_blocking(open_file).await?;
-            let plaintext = Plaintext { digest, content: Content::File { path: file.path().into(), offset } };
-            let (key, uploads) = (catalog.select_file_key(&plaintext).await?, services.uploads.clone());
-            let writer =
-                run_blocking(move || encrypt_file(&plaintext, &key, file.as_file(), uploads.spool.create_writer()?));
-            let writer = writer.await?;
-            Ok((writer.compute_digest(), ReceivedBody::File(Box::new(writer))))
+        ReceivedBody::File(plaintext_writer) => {
+            let uploads = services.uploads.clone();
+            let writer = run_blocking(move || uploads.spool.create_writer().map(Box::new)).await?;
+            let writer = append_ciphertext(catalog, digest, plaintext_writer, writer).await?;
+            Ok((writer.compute_digest(), ReceivedBody::File(writer)))
         }
     }
+}
+
+/// Appends to `writer` the ciphertext of the bytes of `plaintext_writer`, which have `digest`.
+pub(super) async fn append_ciphertext(
+    catalog: &Catalog,
+    digest: FileDigest,
+    plaintext_writer: Box<SpoolWriter>,
+    writer: Box<SpoolWriter>,
+) -> Result<Box<SpoolWriter>, WireError> {
+    let open_file = move || {
+        let mut file = plaintext_writer.into_temporary_file()?;
+        Ok((file.stream_position()? - digest.size, file))
+    };
+    let (offset, file) = run_blocking(open_file).await?;
+    let plaintext = Plaintext { digest, content: Content::File { path: file.path().into(), offset } };
+    let key = catalog.select_file_key(&plaintext).await?;
+    run_blocking(move || encrypt_file(&plaintext, &key, file.as_file(), *writer).map(Box::new)).await
 }
 
 /// Writes the ciphertext of `plaintext`, which is in `file`, to `writer`. It erases `file`. Blocks the thread.

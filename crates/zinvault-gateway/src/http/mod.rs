@@ -2,6 +2,7 @@
 
 mod assets;
 mod body;
+mod bundle;
 mod catalog;
 mod decryption;
 mod encryption;
@@ -106,6 +107,8 @@ pub(crate) fn build_router(services: Arc<Services>) -> Router {
         .route_layer(map_request(extract::check_empty_query))
         // The handlers below parse their queries, and refuse unknown and repeated keys.
         .route("/v1/files", post(upload::post_file).layer(from_fn(forwarded_prefix::apply_forwarded_prefix)))
+        .route(bundle::UPLOAD_PATH, post(bundle::post_bundle).layer(from_fn(forwarded_prefix::apply_forwarded_prefix)))
+        .route("/v1/bundles/{file_id}/receipt", get(bundle::get_bundle_receipt))
         .route("/v1/files/{file_id}/receipt", get(receipt::get_receipt))
         .route("/v1/files/{file_id}/withhold", withholding::build_route(OrderKind::Withhold))
         .route("/v1/files/{file_id}/reinstate", withholding::build_route(OrderKind::Reinstate))
@@ -114,6 +117,7 @@ pub(crate) fn build_router(services: Arc<Services>) -> Router {
         .method_not_allowed_fallback(reject_method)
         .fallback(reject_path)
         .layer(map_request(check_body_fields))
+        .layer(map_request(bundle::take_form_type))
         .with_state(services)
 }
 

@@ -11,7 +11,7 @@ use futures::future::select_all;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
-use zinvault_client::receipt::{Receipt, ReceiptForm};
+use zinvault_client::receipt::{Acceptance, Receipt, ReceiptForm, SignedAcceptance};
 use zinvault_client::time::get_current_time_ms;
 use zinvault_client::wire::{ErrorCode, WireError};
 use zinvault_client::{Client, ClientError, Progress, StageDurations};
@@ -34,6 +34,9 @@ struct Parameters {
     name_id: Option<NameId>,
     #[serde(default)]
     form: ReceiptForm,
+    /// Adds the acceptance to the receipt, if the gateway still knows it.
+    #[serde(default)]
+    acceptance: bool,
 }
 
 /// What a request finds.
@@ -49,8 +52,32 @@ impl From<&Receipt> for Finding {
     }
 }
 
-pub(super) fn build_pending_body(file_id: FileId, progress: Progress) -> Json<Value> {
-    Json(json!({"file_id": file_id, "state": "pending", "progress": progress}))
+pub(super) fn build_pending_body(
+    file_id: FileId,
+    progress: Progress,
+    acceptance: Option<SignedAcceptance>,
+) -> Json<Value> {
+    let mut body = json!({"file_id": file_id, "state": "pending", "progress": progress});
+    if let Some(acceptance) = acceptance {
+        body["acceptance"] = json!(acceptance.to_document());
+    }
+    Json(body)
+}
+
+/// Signs `acceptance` with its account's key.
+pub(super) fn sign_acceptance(services: &Services, acceptance: Acceptance) -> Option<SignedAcceptance> {
+    let account = services.accounts.find_by_id(&acceptance.account_id)?;
+    Some(acceptance.sign(services.client.network().id(), &account.key.keyring))
+}
+
+/// Returns `receipt` with `acceptance`, if there is one.
+pub(super) fn add_acceptance(
+    services: &Services,
+    receipt: Receipt,
+    acceptance: Option<Acceptance>,
+) -> Result<Receipt, WireError> {
+    let result = receipt.with_acceptance(acceptance.and_then(|acceptance| sign_acceptance(services, acceptance)));
+    result.map_err(|error| WireError::new(ErrorCode::Unavailable, error))
 }
 
 /// Several accounts may have deals for one file. `account_id` selects one, and a bearer token states a preference.
@@ -62,11 +89,22 @@ pub(super) async fn get_receipt(
     headers: HeaderMap,
 ) -> Result<Response, WireError> {
     let parameters: Parameters = parse_query(&uri)?;
+    let find_acceptance = |account_id: Option<AccountId>| {
+        let is_selected = |upload: &Arc<Upload>| account_id.map_or(upload.is_pending(), |id| id == upload.account_id);
+        services.uploads.list_uploads(&file_id).into_iter().rfind(is_selected)?.acceptance.get().copied()
+    };
     Ok(match find_receipt(&services, file_id, &parameters, &headers).await? {
         Finding::Receipt(receipt, durations) => {
+            let acceptance = parameters.acceptance.then(|| find_acceptance(Some(receipt.entry().account_id))).flatten();
+            let receipt = add_acceptance(&services, receipt, acceptance)?;
             services.recent_proofs.build_response(&receipt, parameters.form, durations)
         }
-        Finding::Pending(progress) => (StatusCode::ACCEPTED, build_pending_body(file_id, progress)).into_response(),
+        Finding::Pending(progress) => {
+            let find_token_account = || Some(authenticate_caller(&services, &headers).ok()?.get_account_id());
+            let acceptance = find_acceptance(parameters.account_id.or_else(find_token_account));
+            let acceptance = acceptance.and_then(|acceptance| sign_acceptance(&services, acceptance));
+            (StatusCode::ACCEPTED, build_pending_body(file_id, progress, acceptance)).into_response()
+        }
     })
 }
 

@@ -21,7 +21,7 @@ use super::Services;
 use super::body::receive_upload;
 use super::extract::{authenticate_caller, compute_deadline, parse_query};
 use super::privacy::check_privacy_headers;
-use super::receipt::build_pending_body;
+use super::receipt::{add_acceptance, build_pending_body, sign_acceptance};
 use super::recheck::find_current_entry;
 use crate::accounts::QUOTE_TIMEOUT;
 use crate::tokens::Scope;
@@ -45,11 +45,21 @@ struct Parameters {
     replaces: Option<String>,
     form: ReceiptForm,
     encrypt: Option<bool>,
+    /// Adds the acceptance to the receipt, which earlier releases then reject.
+    acceptance: bool,
 }
 
 impl Default for Parameters {
     fn default() -> Self {
-        Self { wait: true, wait_ms: 50_000, name: None, replaces: None, form: ReceiptForm::Standalone, encrypt: None }
+        Self {
+            wait: true,
+            wait_ms: 50_000,
+            name: None,
+            replaces: None,
+            form: ReceiptForm::Standalone,
+            encrypt: None,
+            acceptance: false,
+        }
     }
 }
 
@@ -60,14 +70,18 @@ pub(super) async fn post_file(
     body: Body,
 ) -> Result<Response, WireError> {
     let mut body = body.into_data_stream();
-    let (deadline, form, Submission { upload, name_id, has_separate_name }, listing_receiver) =
-        match Box::pin(accept_upload(&services, &uri, &headers, &mut body)).await {
-            Ok(accepted) => accepted,
-            Err(error) => {
-                discard_body(&headers, body);
-                return Err(error);
-            }
-        };
+    let (
+        deadline,
+        Parameters { form, acceptance: has_acceptance, .. },
+        Submission { upload, acceptance, name_id, has_separate_name },
+        listing_receiver,
+    ) = match Box::pin(accept_upload(&services, &uri, &headers, &mut body)).await {
+        Ok(accepted) => accepted,
+        Err(error) => {
+            discard_body(&headers, body);
+            return Err(error);
+        }
+    };
     // These share the connection's read buffer, which a waiting request should not keep alive.
     drop((uri, headers, body));
     let file_id = upload.file_id;
@@ -80,7 +94,8 @@ pub(super) async fn post_file(
         && let Ok(result) = tokio::time::timeout_at(deadline, wait_for_result).await
     {
         let location = [(header::LOCATION, format!("/v1/files/{file_id}"))];
-        let response = services.recent_proofs.build_response(&result?, form, Some(upload.get_stage_durations()));
+        let receipt = add_acceptance(&services, result?, has_acceptance.then_some(acceptance))?;
+        let response = services.recent_proofs.build_response(&receipt, form, Some(upload.get_stage_durations()));
         return Ok((StatusCode::CREATED, location, response).into_response());
     }
     let mut location = format!("/v1/files/{file_id}/receipt");
@@ -92,10 +107,12 @@ pub(super) async fn post_file(
         location += &format!("?account_id={}", upload.account_id);
         location.extend(name_id.map(|name_id| format!("&name_id={name_id}")));
     }
-    if form == ReceiptForm::Compact {
-        location += if location.contains('?') { "&form=compact" } else { "?form=compact" };
+    for (is_set, parameter) in [(form == ReceiptForm::Compact, "form=compact"), (has_acceptance, "acceptance=true")] {
+        if is_set {
+            location += &format!("{}{parameter}", if location.contains('?') { '&' } else { '?' });
+        }
     }
-    let mut body = build_pending_body(file_id, upload.get_progress());
+    let mut body = build_pending_body(file_id, upload.get_progress(), sign_acceptance(&services, acceptance));
     if let Some(name_id) = name_id {
         body["name_id"] = name_id.to_string().into();
     }
@@ -110,7 +127,7 @@ async fn accept_upload(
     uri: &Uri,
     headers: &HeaderMap,
     body: &mut BodyDataStream,
-) -> Result<(Option<Instant>, ReceiptForm, Submission, ListingReceiver), WireError> {
+) -> Result<(Option<Instant>, Parameters, Submission, ListingReceiver), WireError> {
     let caller = authenticate_caller(services, headers)?;
     let parameters: Parameters = parse_query(uri)?;
     let path = parameters.name.as_deref().unwrap_or_default().as_bytes();
@@ -153,7 +170,7 @@ async fn accept_upload(
     let probe_timeout = deadline.map_or(QUOTE_TIMEOUT, |deadline| QUOTE_TIMEOUT.max(deadline - Instant::now()));
     Ok((
         deadline,
-        parameters.form,
+        parameters,
         services.uploads.submit_upload(&grant, received, listing, probe_timeout).await?,
         listing_receiver,
     ))
@@ -203,7 +220,7 @@ async fn evaluate_replaces(
 }
 
 /// Ignores the types that HTTP clients send when their user states none.
-fn get_content_type(headers: &HeaderMap) -> Option<String> {
+pub(super) fn get_content_type(headers: &HeaderMap) -> Option<String> {
     let content_type = headers.get(header::CONTENT_TYPE)?.to_str().ok()?;
     let is_default = ["", "application/octet-stream", "application/x-www-form-urlencoded"].contains(&content_type);
     (!is_default && content_type.len() <= MAX_CONTENT_TYPE_LENGTH).then(|| content_type.to_owned())

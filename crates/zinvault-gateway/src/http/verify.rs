@@ -34,5 +34,10 @@ pub(super) async fn verify_receipt(
     let receipt = result.map_err(|error| WireError::new(ErrorCode::InvalidReceipt, error))?;
     // The founders' retired keys could have signed another chain.
     Box::pin(client.refresh_receipt(&receipt)).await?;
-    Ok(Json(receipt.to_summary()))
+    let mut summary = receipt.to_summary();
+    if let Some(signed) = receipt.get_acceptance().filter(|signed| !signed.has_first_key()) {
+        let account = client.get_account_entry(signed.acceptance.account_id).await?;
+        summary["acceptance"] = signed.to_summary(account.is_some_and(|account| account.has_used_key(&signed.key)));
+    }
+    Ok(Json(summary))
 }

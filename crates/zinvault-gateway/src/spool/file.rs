@@ -96,7 +96,12 @@ pub(crate) struct SpoolRecord {
 impl SpoolRecord {
     /// Returns the location of the bytes.
     pub fn to_content(&self) -> Content {
-        Content::File { path: self.file.path.clone(), offset: self.offset }
+        self.to_content_at(0)
+    }
+
+    /// Returns the location of the bytes from `position` on.
+    pub fn to_content_at(&self, position: u64) -> Content {
+        Content::File { path: self.file.path.clone(), offset: self.offset + position }
     }
 
     /// Returns a guard that keeps the bytes on the disk, also after the record's release.

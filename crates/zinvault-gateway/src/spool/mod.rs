@@ -150,6 +150,11 @@ impl SpoolWriter {
         self.file.into_open_file()
     }
 
+    /// Like [`Self::compute_digest`]. The next digest covers only the bytes that follow.
+    pub fn take_digest(&mut self) -> FileDigest {
+        std::mem::take(&mut self.hasher).finalize()
+    }
+
     /// Makes the upload durable.
     pub fn commit(self, header: UploadHeader) -> io::Result<SpoolRecord> {
         let (file, payload) = (self.file.into_open_file()?, codec::encode(&Entry::Upload(header.clone())));

@@ -1,10 +1,12 @@
 //! Takes each upload from admission through the spool to its receipt or failure, whether or not its client waits.
 
+mod bundle;
 mod charge;
 mod listing;
 mod names;
 mod registry;
 mod send_queue;
+mod spooled_request;
 
 use std::collections::{HashMap, HashSet};
 use std::io;
@@ -18,12 +20,14 @@ use tokio::sync::SetOnce;
 use tokio::task::spawn_blocking;
 use zinvault_catalog::{Catalog, CatalogClient};
 use zinvault_client::config::GatewayLimits;
-use zinvault_client::receipt::Receipt;
+use zinvault_client::receipt::{Acceptance, Receipt};
 use zinvault_client::time::get_current_time_ms;
 use zinvault_client::wire::{ErrorCode, WireError};
 use zinvault_client::{AccountKey, Client, EarlyLookup, FileDigest, FlowId, ReadCache, StageTimer, UploadRequest};
 use zinvault_ledger::ids::{AccountId, FileId};
 
+use bundle::BundleReceipts;
+pub(crate) use bundle::ReceivedBundle;
 use charge::Charge;
 pub(crate) use listing::{Commitment, Listing, ListingReceiver, build_write};
 use names::{ListedNames, PendingName, PendingNames};
@@ -32,6 +36,7 @@ use registry::Registry;
 pub(crate) use registry::Upload;
 pub(crate) use send_queue::compute_flow_id;
 use send_queue::{QueueSlot, SendQueue};
+use spooled_request::SpooledRequest;
 
 use crate::accounts::Accounts;
 use crate::admission::{Quota, Reservation};
@@ -49,6 +54,8 @@ pub(crate) struct Admission {
     unsent_slot: QueueSlot,
     stage_timer: StageTimer,
     early_lookup: Option<EarlyLookup>,
+    /// When the whole body had arrived. Unknown for the spool record of an earlier release.
+    accepted_at_ms: Option<u64>,
 }
 
 /// A complete request body that is not durable yet.
@@ -70,6 +77,7 @@ pub(crate) struct ReceivedUpload {
 /// A durable upload request.
 pub(crate) struct Submission {
     pub upload: Arc<Upload>,
+    pub acceptance: Acceptance,
     pub name_id: Option<NameId>,
     /// Whether the file is known to get its receipt even if the name fails.
     pub has_separate_name: bool,
@@ -84,6 +92,7 @@ pub(crate) struct Uploads {
     pub pending_names: PendingNames,
     pub read_cache: Arc<ReadCache>,
     listed_names: ListedNames,
+    bundle_receipts: BundleReceipts,
     client: Arc<Client>,
     catalogs: HashMap<AccountId, Arc<Catalog>>,
     failures: FailureStore,
@@ -128,6 +137,7 @@ impl Uploads {
             pending_names: PendingNames::default(),
             read_cache: ReadCache::new(client.clone(), limits.max_cache_bytes),
             listed_names: ListedNames::new(),
+            bundle_receipts: BundleReceipts::default(),
             client,
             failures: failure_store,
             failure_keys: Mutex::default(),
@@ -141,15 +151,26 @@ impl Uploads {
             if uploads.failure_keys.lock().contains(&(file_id, account_id)) {
                 uploads.spool.release_record(record);
             } else if let Some(account) = accounts.find_by_id(&account_id) {
-                let admission = Admission {
+                let mut admission = Admission {
                     spool_bytes: uploads.spool_quota.force_reserve(account_id, record.digest.size),
                     pending_slot: uploads.pending_quota.force_reserve(account_id, 1),
                     unsent_slot: uploads.send_queue.force_reserve(account_id),
                     stage_timer: StageTimer::start(),
                     early_lookup: None,
+                    accepted_at_ms: None,
                 };
-                let mut listing = Listing::resume(&uploads.catalogs[&account_id], &record.attributes.metadata);
-                listing.budget = budgets.resume_reservation(&record.attributes.metadata);
+                let budget = budgets.resume_reservation(&record.attributes.metadata);
+                let mut listing = match SpooledRequest::decode(&record.attributes.metadata)? {
+                    SpooledRequest::File { accepted_at_ms, listing } => {
+                        admission.accepted_at_ms = accepted_at_ms;
+                        Listing::resume(&uploads.catalogs[&account_id], &listing)
+                    }
+                    SpooledRequest::Bundle(plan) => {
+                        uploads.resume_bundle(*plan, record, budget, admission).map_err(io::Error::other)?;
+                        continue;
+                    }
+                };
+                listing.budget = budget;
                 let name = listing.register_name(&uploads.pending_names, file_id).map_err(io::Error::other)?;
                 if name.as_ref().is_some_and(|name| uploads.failure_keys.lock().contains(&(name.id, account_id))) {
                     listing.budget.take().map(|budget| budget.settle_price(0));
@@ -247,6 +268,7 @@ impl Uploads {
             spool_bytes: self.spool_quota.try_reserve(account_id, size)?,
             stage_timer: StageTimer::start(),
             early_lookup: None,
+            accepted_at_ms: None,
         })
     }
 
@@ -262,6 +284,11 @@ impl Uploads {
     ) -> Result<Submission, WireError> {
         listing.apply_grant(account)?;
         let earlier_upload = self.find_upload(&digest.file_id, &account.key.id);
+        // A request that is repeated while its file is pending keeps its first time.
+        let first_acceptance = earlier_upload.as_ref().filter(|it| it.is_pending()).and_then(|it| it.acceptance.get());
+        let accepted_at_ms = first_acceptance.map_or_else(get_current_time_ms, |it| it.accepted_at_ms);
+        let acceptance = Acceptance { account_id: account.key.id, digest, accepted_at_ms };
+        admission.accepted_at_ms = Some(accepted_at_ms);
         if let Some(upload) = &earlier_upload {
             upload.probe_copies(&self.client, &account.key, probe_timeout).await;
         }
@@ -269,7 +296,7 @@ impl Uploads {
         let is_joining = live_upload.is_some();
         let is_paid = match live_upload {
             Some(upload) if !listing.has_path() && upload.result.get().is_none() => {
-                return Ok(Submission { upload, name_id: None, has_separate_name: false });
+                return Ok(Submission { upload, acceptance, name_id: None, has_separate_name: false });
             }
             Some(_) => true,
             None => {
@@ -281,7 +308,9 @@ impl Uploads {
             Box::pin(listing.check_name_balance(&self.client, &account.key, &digest.file_id)).await?;
         }
         listing.reserve_budget(&self.client, account, &digest, is_joining).await?;
-        let (uploads, account, metadata) = (self.clone(), account.key.clone(), listing.encode_metadata().await);
+        let request =
+            SpooledRequest::File { accepted_at_ms: Some(accepted_at_ms), listing: listing.encode_metadata().await };
+        let (uploads, account, metadata) = (self.clone(), account.key.clone(), request.encode());
         let name = listing.register_name(&self.pending_names, digest.file_id)?;
         let (name_id, has_separate_name) =
             (name.as_ref().map(|name| name.id), is_paid || listing.is_durable_with_guard());
@@ -300,7 +329,7 @@ impl Uploads {
             };
             drop(buffer_bytes);
             let upload = uploads.start_upload(account, record?, listing, name, admission, false);
-            Ok(Submission { upload, name_id, has_separate_name })
+            Ok(Submission { upload, acceptance, name_id, has_separate_name })
         });
         task.await.map_err(|error| to_disk_error(error.into()))?
     }
@@ -331,6 +360,13 @@ impl Uploads {
                     Some(admission.unsent_slot),
                     admission.stage_timer,
                 );
+                if let Some(accepted_at_ms) = admission.accepted_at_ms {
+                    let _ = upload.acceptance.set(Acceptance {
+                        account_id: account.id,
+                        digest: record.digest,
+                        accepted_at_ms,
+                    });
+                }
                 registry.insert_upload(upload.clone());
                 let request = UploadRequest {
                     is_resumed,

@@ -3,12 +3,13 @@
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{SetOnce, watch};
-use zinvault_client::receipt::Receipt;
+use zinvault_client::bundle::Bundle;
+use zinvault_client::receipt::{Acceptance, Receipt};
 use zinvault_client::term::has_most_of_term_left;
 use zinvault_client::wire::WireError;
 use zinvault_client::{AccountKey, Client, Progress, ProgressObserver, Stage, StageDurations, StageTimer};
@@ -30,6 +31,10 @@ pub(crate) struct Upload {
     pub result: SetOnce<Result<Receipt, WireError>>,
     /// The receipt of the saved upload that this one repeats.
     pub earlier_receipt: OnceLock<Receipt>,
+    /// That of its first request, unless an earlier release has accepted that.
+    pub acceptance: OnceLock<Acceptance>,
+    /// Set if the file is the index of a bundle that the gateway uploads. It lives until that has its result.
+    pub bundle: OnceLock<Weak<Bundle>>,
     /// Each further request for these bytes has a receiver until the network has its name.
     pub pending_names: watch::Sender<()>,
     /// Set if the last [`Self::probe_copies`] could not read the whole file.
@@ -57,12 +62,18 @@ impl Upload {
             size,
             result: SetOnce::new(),
             earlier_receipt: OnceLock::new(),
+            acceptance: OnceLock::new(),
+            bundle: OnceLock::new(),
             pending_names: watch::Sender::new(()),
             is_unreadable: AtomicBool::new(false),
             progress: Mutex::default(),
             stage_timer: Mutex::new(stage_timer),
             unsent_slot: Mutex::new(unsent_slot),
         })
+    }
+
+    pub fn is_pending(&self) -> bool {
+        self.result.get().is_none()
     }
 
     /// Returns the last reported progress.

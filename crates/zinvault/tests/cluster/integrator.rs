@@ -26,7 +26,9 @@ fn curl_examples_of_the_manual_work() {
 
     assert!(std::fs::read(devnet.get_path("copy.pdf")).unwrap() == filing);
     assert_eq!(std::fs::read(devnet.get_path("first-100-bytes")).unwrap(), filing[..100]);
-    for names in [["receipt.json", "filing.pdf"], ["scan-receipt.json", "scan.tiff"]] {
+    for names in
+        [["receipt.json", "filing.pdf"], ["scan-receipt.json", "scan.tiff"], ["bundle-receipt.json", "scan.tiff"]]
+    {
         let [receipt, file] = names.map(|name| devnet.get_path(name));
         run_command(&[&"verify", &receipt, &"--genesis", &devnet.cluster.genesis, &"--file", &file]);
     }

@@ -9,6 +9,7 @@ use serde_json::Value;
 use zinvault_client::config::{GatewayConfig, SiteConfig, write_toml_file};
 
 use crate::archive_limit::{declare_rate, wait_for_limit};
+use crate::bundles::build_bundle;
 use crate::harness::{Devnet, compute_file_id, run_command};
 
 const DOCUMENT_URL: &str = "urn:zinvault:openapi";
@@ -49,7 +50,7 @@ impl Checker {
         let response = request.send().unwrap();
         assert_eq!(response.status(), expected_status, "{:?}", response.text());
         let mut segments: Vec<_> = response.url().path().split('/').collect();
-        if let [_, _, "files", file_id, ..] = &mut segments[..] {
+        if let [_, _, "files" | "bundles", file_id, ..] = &mut segments[..] {
             *file_id = "{file_id}";
         } else if let [_, _, "proofs", chain_hash] = &mut segments[..] {
             *chain_hash = "{chain_hash}";
@@ -112,7 +113,16 @@ fn gateway_responds_as_its_openapi_document_says() {
     let private_upload = build_post("/v1/files?wait_ms=90000&encrypt=true", "sealed").bearer_auth(token);
     let key_path = format!("/v1/files/{}/key", checker.check_request(private_upload, 201)["file_id"].as_str().unwrap());
     let proof_path = format!("/v1/proofs/{}", compact_receipt["proofs"]["chain_hash"].as_str().unwrap());
+    let post_bundle =
+        |query: &str| build_bundle(&devnet, 0, query, &[("main.pdf".into(), b"main".to_vec())]).bearer_auth(token);
+    let bundle_id = checker.check_request(post_bundle("name=case&wait=false"), 202)["file_id"].take();
+    let build_bundle_read = || devnet.build_get(&format!("/v1/bundles/{}/receipt", bundle_id.as_str().unwrap()));
+    checker.check_request(build_bundle_read(), 202);
+    let bundle_receipt = checker.check_request(post_bundle("name=case&wait_ms=90000"), 201);
     for (request, expected_status) in [
+        (build_bundle_read(), 200),
+        (build_post("/v1/receipts/verify", &bundle_receipt.to_string()), 200),
+        (build_read("/receipt?acceptance=true"), 200),
         (devnet.build_get(&proof_path), 200),
         (devnet.build_get(&key_path).bearer_auth(token), 200),
         (build_post("/v1/receipts/verify", &compact_receipt.to_string()), 200),

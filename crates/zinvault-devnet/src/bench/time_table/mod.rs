@@ -43,6 +43,9 @@ pub struct TimeTable {
     slowest_mean_size: f64,
     #[serde(skip_serializing_if = "Option::is_none")]
     migration: Option<MigrationReport>,
+    bundle_count: usize,
+    /// A stage ends with that of the slowest file, and `proof` includes the upload of the names. Empty without bundles.
+    bundle_stages: Vec<StageRow>,
     saving: Option<SavingReport>,
     blocks: Option<BlockSpread>,
     /// The shares of the CPU time of the hosts that run nodes.
@@ -168,6 +171,7 @@ impl TimeTable {
     pub fn new(hosts: &[HostSamples], period_ms: &Range<u64>) -> Self {
         let all_uploads = || hosts.iter().flat_map(|host| &host.uploads);
         let uploads = list_uploads(all_uploads(), period_ms);
+        let bundles = list_uploads(hosts.iter().flat_map(|host| &host.bundles), period_ms);
         let mut upload_counts = BTreeMap::<usize, usize>::new();
         all_uploads().for_each(|upload| *upload_counts.entry(upload.client_index).or_default() += 1);
         let max_light_count = all_uploads().count().div_ceil(2 * upload_counts.len().max(1));
@@ -198,6 +202,8 @@ impl TimeTable {
             }),
             stages: list_stage_rows(&uploads),
             migration: MigrationReport::new(hosts, period_ms),
+            bundle_count: bundles.len(),
+            bundle_stages: if bundles.is_empty() { Vec::new() } else { list_stage_rows(&bundles) },
             mean_size: compute_mean_size(&uploads),
             slowest_mean_size: compute_mean_size(get_last_percent(&uploads)),
             saving: SavingReport::new(hosts, &uploads),

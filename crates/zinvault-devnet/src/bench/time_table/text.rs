@@ -23,6 +23,10 @@ impl Display for TimeTable {
         write_stages(formatter, "stage", self.stages.iter().chain([&self.light_accounts]))?;
         self.saving.iter().try_for_each(|saving| saving.fmt(formatter))?;
         self.migration.iter().try_for_each(|migration| write_migration(formatter, migration))?;
+        if self.bundle_count > 0 {
+            writeln!(formatter)?;
+            write_stages(formatter, &format!("stage of {} bundles", self.bundle_count), self.bundle_stages.iter())?;
+        }
         self.blocks.iter().try_for_each(|blocks| write_blocks(formatter, blocks))?;
         let shares = self.cpu_shares.iter().map(|(state, share)| format!("{state} {:.0}%", share * 100.0));
         writeln!(formatter, "\nCPU time of the nodes' hosts: {}.", Vec::from_iter(shares).join(", "))?;

@@ -80,28 +80,38 @@ impl KeyArguments {
         }
     }
 
-    /// Fails unless the file at `path` is `expected`, or its plaintext. Returns `true` in the second case.
-    pub async fn check_file(&self, path: &Path, expected: &FileDigest, config_path: Option<&Path>) -> Result<bool> {
+    /// Fails unless the file at `path` is one of `candidates`, or its plaintext. Returns that one's index, and `true` in
+    /// the second case.
+    pub async fn check_file(
+        &self,
+        path: &Path,
+        candidates: &[FileDigest],
+        config_path: Option<&Path>,
+    ) -> Result<(usize, bool)> {
         let describe_error = || format!("cannot read {}", format_path(path));
         let file = hash_plaintext(path).with_context(describe_error)?;
-        if file.digest == *expected {
-            return Ok(false);
+        if let Some(index) = candidates.iter().position(|candidate| *candidate == file.digest) {
+            return Ok((index, false));
         }
-        let mismatch = format!("{} does not match the receipt", format_path(path));
+        let expected = match candidates {
+            [expected] => expected.to_string(),
+            _ => format!("one of the bundle's {} files", candidates.len()),
+        };
+        let mismatch =
+            format!("{} does not match the receipt: it has {}, expected {expected}", format_path(path), file.digest);
         let keys = match &self.file_key {
-            _ if !is_possible_stored_size(expected.size) => {
-                bail!("{mismatch}: it has {}, expected {expected}", file.digest)
-            }
+            _ if !candidates.iter().any(|candidate| is_possible_stored_size(candidate.size)) => bail!(mismatch),
             Some(key_path) => vec![read_file_key(key_path)?],
             None => self.list_secrets(config_path).await?.iter().map(|secret| file.derive_key(secret)).collect(),
         };
-        let hint = match keys.is_empty() {
-            true => "if that is a private file, pass --file-key or --key-file",
-            false => "it is not the plaintext of that file under the given key either",
-        };
-        if !file.is_stored_as(expected, keys).with_context(describe_error)? {
-            bail!("{mismatch}: it has {}, expected {expected}; {hint}", file.digest);
+        for (index, candidate) in candidates.iter().enumerate() {
+            if file.is_stored_as(candidate, keys.clone()).with_context(describe_error)? {
+                return Ok((index, true));
+            }
         }
-        Ok(true)
+        match keys.is_empty() {
+            true => bail!("{mismatch}; if that is a private file, pass --file-key or --key-file"),
+            false => bail!("{mismatch}; it is not the plaintext of that file under the given key either"),
+        }
     }
 }

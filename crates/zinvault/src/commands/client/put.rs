@@ -10,9 +10,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use indicatif::{DecimalBytes, HumanDuration, ProgressBar, ProgressStyle};
 use serde_json::json;
-use zinvault_archive::{Archive, ArchivePath, FileReport, Privacy, PutCounts, PutOptions, PutProgress, Quote};
+use zinvault_archive::{
+    Archive, ArchivePath, FileReport, Privacy, PutCounts, PutOptions, PutProgress, Quote, StoredFile,
+};
 
-use super::report::{Reporter, format_path, merge_fields, print_message};
+use super::report::{Reporter, describe_path, format_path, merge_fields, print_message};
 use super::session::{ArchiveArguments, PaymentArguments};
 use crate::output::Output;
 
@@ -28,11 +30,15 @@ pub struct Arguments {
     #[command(flatten)]
     payment: PaymentArguments,
     /// List the one given path under this path in the catalog, instead of under its last component.
+    /// With --bundle and several paths, it is their directory.
     #[arg(long = "as", value_name = "PATH")]
     root_name: Option<PathBuf>,
     /// List the files as `unnamed/FILE_ID` in the catalog, without their names.
     #[arg(long, conflicts_with = "root_name")]
     no_manifest: bool,
+    /// Store all files or none, with one filing time and one receipt. A bundle has at most 256 files.
+    #[arg(long, conflicts_with = "no_manifest")]
+    bundle: bool,
     /// Store the files as private ones, which only the account's key and their exported keys decrypt.
     #[arg(long)]
     encrypt: bool,
@@ -42,10 +48,17 @@ pub struct Arguments {
 }
 
 pub async fn put_files(arguments: Arguments, output: Output) -> Result<()> {
-    let Arguments { paths, archive, payment, root_name, no_manifest, encrypt, allow_public } = arguments;
-    ensure!(root_name.is_none() || paths.len() == 1, "--as needs exactly one PATH, but {} were given", paths.len());
+    let Arguments { paths, archive, payment, root_name, no_manifest, bundle, encrypt, allow_public } = arguments;
+    ensure!(
+        root_name.is_none() || bundle || paths.len() == 1,
+        "--as needs exactly one PATH, but {} were given",
+        paths.len()
+    );
     if let Some(name) = root_name.as_ref().filter(|name| name.as_os_str().as_bytes().ends_with(b"/")) {
-        ensure!(!paths[0].is_file(), "--as needs the whole path of a file, but {name:?} ends in a slash");
+        ensure!(
+            paths.len() > 1 || !paths[0].is_file(),
+            "--as needs the whole path of a file, but {name:?} ends in a slash"
+        );
     }
     let root_name = root_name.map(|name| ArchivePath::new(name.components().as_path().as_os_str().as_bytes().into()));
     let root_name = root_name.transpose().context("invalid value of --as")?;
@@ -59,26 +72,50 @@ pub async fn put_files(arguments: Arguments, output: Output) -> Result<()> {
                 privacy: Privacy { encrypts_all: encrypt, allows_public: allow_public, ..defaults.privacy },
                 ..defaults
             };
-            if payment.dry_run {
-                print_quote(archive, &paths, &options, output).await
-            } else {
-                store_paths(archive, &paths, &options, output).await
+            match (bundle, payment.dry_run) {
+                (false, false) => store_paths(archive, &paths, &options, output).await,
+                (false, true) => {
+                    let reporter = Reporter::new(output);
+                    let quote = archive.quote_paths(&paths, &options, |report| reporter.report_file(report)).await?;
+                    print_quote(archive, quote, output).await.and_then(|()| reporter.check_no_failures())
+                }
+                (true, false) => store_bundle(archive, &paths, &options, output).await,
+                (true, true) => {
+                    let quote = archive.quote_bundle(archive.prepare_bundle(&paths, &options).await?).await?;
+                    print_quote(archive, quote, output).await
+                }
             }
         })
         .await
 }
 
-async fn print_quote(archive: &Archive, paths: &[PathBuf], options: &PutOptions, output: Output) -> Result<()> {
-    let reporter = Reporter::new(output);
-    let quote = archive.quote_paths(paths, options, |report| reporter.report_file(report)).await?;
+async fn print_quote(archive: &Archive, quote: Quote, output: Output) -> Result<()> {
     let balance = archive.client.get_account(archive.account.id).await?.balance;
     let Quote { file_count, new_file_count, new_byte_count, manifest_price, price, .. } = quote;
     let text = format!(
         "{new_file_count} of {file_count} files are new ({new_byte_count} bytes).\n\
          Price: {price} credits, of which {manifest_price} for the catalog. Balance: {balance} credits."
     );
-    output.print_result(&merge_fields(json!(quote), json!({"balance": balance})), text)?;
-    reporter.check_no_failures()
+    output.print_result(&merge_fields(json!(quote), json!({"balance": balance})), text)
+}
+
+/// Each file's line names the bundle's receipt.
+async fn store_bundle(archive: &Archive, paths: &[PathBuf], options: &PutOptions, output: Output) -> Result<()> {
+    let bundle = archive.prepare_bundle(paths, options).await.context("nothing of the bundle was stored")?;
+    let local_paths = bundle.list_paths();
+    let log_progress = Arc::new(|progress| tracing::info!("the bundle's slowest file is at the stage: {progress}"));
+    let StoredFile { receipt, receipt_path } = archive.put_bundle(bundle, options, log_progress).await?;
+    let (reporter, bundle_id) = (Reporter::new(output), receipt.entry().file_id);
+    let file_receipts = receipt.get_bundle().into_iter().flat_map(|saved| &saved.receipts);
+    for (path, file_receipt) in local_paths.iter().zip(file_receipts) {
+        let stored = StoredFile { receipt: file_receipt.clone(), receipt_path: receipt_path.clone() };
+        let subject = merge_fields(describe_path(path), json!({"bundle_id": bundle_id}));
+        reporter.report_receipt(subject, format_path(path), &stored);
+    }
+    if !output.is_json() {
+        print_message(format_args!("receipt of bundle {bundle_id}: {}", format_path(&receipt_path)));
+    }
+    Ok(())
 }
 
 async fn store_paths(archive: &Archive, paths: &[PathBuf], options: &PutOptions, output: Output) -> Result<()> {

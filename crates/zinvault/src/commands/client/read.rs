@@ -90,13 +90,16 @@ pub struct ExportArguments {
     source: PathBuf,
     #[command(flatten)]
     config: ConfigArguments,
+    /// The id is a bundle's. The receipt then covers all of its files.
+    #[arg(long)]
+    bundle: bool,
     /// The receipt file to write.
     #[arg(long, short, value_name = "PATH")]
     output: PathBuf,
 }
 
 pub async fn export_receipt(arguments: ExportArguments, output: Output) -> Result<()> {
-    let ExportArguments { source, config, output: path } = arguments;
+    let ExportArguments { source, config, bundle, output: path } = arguments;
     let receipt = config.run_with_client(async |client, config| {
         // A local file with a catalog path is usually the stored document, and not its receipt.
         let receipt_error =
@@ -108,8 +111,13 @@ pub async fn export_receipt(arguments: ExportArguments, output: Output) -> Resul
             (Err(error), Some(receipt_error)) => return Err(error.context(receipt_error)),
             (result, _) => result?,
         };
-        let account_id = open_optional_catalog(client, config)?.map(|catalog| catalog.account_id());
-        Ok(match client.get_receipt(file_id, account_id).await {
+        let catalog = open_optional_catalog(client, config)?;
+        if bundle {
+            let bundle =
+                client.read_bundle(file_id, read_optional_key(config)?).await.context("cannot read the bundle")?;
+            return Ok(zinvault_catalog::fetch_bundle_receipt(client, bundle, catalog.as_deref()).await?);
+        }
+        Ok(match client.get_receipt(file_id, catalog.map(|catalog| catalog.account_id())).await {
             Err(ClientError::NotFound { .. }) => client.get_receipt(file_id, None).await?,
             result => result?,
         })
