@@ -94,8 +94,9 @@ impl PeerProbe {
                 Support::Unknown | Support::Mesh => {}
             }
         }
+        // Those that have gone silent are included, or a partition would remove them from the mesh permanently.
         let voters =
-            self.measurements.iter().filter(|(peer, it)| weights.contains_key(peer) && it.support == Support::Mesh);
+            self.measurements.iter().filter(|(peer, it)| weights.contains_key(peer) && it.support != Support::Legacy);
         let mut nearest = Vec::from_iter(voters.filter_map(|(&peer, it)| Some((it.get_round_trip_ms()?, peer))));
         nearest.sort_unstable();
         let nearest = nearest.into_iter().take(REFRESHED_NEAREST_COUNT).map(|(_, peer)| peer).collect();

@@ -24,6 +24,8 @@ struct Harness {
     silent_indices: BTreeSet<u8>,
     full_indices: BTreeSet<u8>,
     probed_indices: BTreeSet<u8>,
+    /// The peers from this index on are neighbors.
+    first_neighbor_index: usize,
 }
 
 impl Harness {
@@ -36,6 +38,7 @@ impl Harness {
             silent_indices,
             full_indices,
             probed_indices,
+            first_neighbor_index: 0,
         }
     }
 
@@ -51,7 +54,7 @@ impl Harness {
                 is_voter: true,
                 scores_links: true,
                 needs_extra_links: false,
-                neighbors: &Vec::from_iter(weights.keys().copied()),
+                neighbors: &Vec::from_iter(weights.keys().copied().skip(self.first_neighbor_index)),
                 grid_peers: &[],
                 weights: &weights,
             };
@@ -92,6 +95,16 @@ fn nearest_peers_are_chosen_and_silent_or_full_ones_are_replaced() {
     assert!(harness.links.reaches_all_nodes());
     (harness.silent_indices, harness.full_indices) = ([0].into(), [2].into());
     assert_eq!(harness.run_rounds(5), [1, 3, 4]);
+}
+
+#[test]
+fn nearest_peers_are_chosen_again_after_a_partition_although_their_connections_have_closed() {
+    let mut harness = Harness::new();
+    harness.run_rounds(8);
+    (harness.silent_indices, harness.first_neighbor_index) = ((0..PEER_COUNT).step_by(2).collect(), 20);
+    assert_eq!(harness.run_rounds(24), [1, 3, 5]);
+    harness.silent_indices.clear();
+    assert_eq!(harness.run_rounds(8), [0, 1, 2]);
 }
 
 #[test]
