@@ -1,11 +1,15 @@
 //! A coalition that cheats on storage under load.
 
 use clap::ValueEnum;
+use zinvault_holder::audit::SpotCheckKind;
+use zinvault_holder::{Action, Event};
 
 use super::{ScenarioOptions, build_filing_load, start_under_load};
 use crate::adversaries::{Coalition, DishonestHolders, DishonestSigners, HolderStrategy, ShareMeter};
 use crate::checks::check_recovery;
 use crate::report::{Metrics, compute_percentile_s};
+use crate::simulation::Actor;
+use crate::world::{NodeIndex, World};
 
 /// Uploads are reported apart once the network has had this long to find the coalition's members.
 const SETTLING_MS: u64 = 600_000;
@@ -27,6 +31,9 @@ pub(super) fn run_dishonest_holders(seed: u64, options: &ScenarioOptions) -> Met
     simulation.add_actor(meter);
     simulation.add_actor(DishonestSigners);
     DishonestHolders::add_to(&mut simulation, coalition, strategies.to_vec());
+    if options.skip_attestation_checks {
+        simulation.add_actor(UncheckedAttestations);
+    }
     simulation.run_for(SETTLING_MS.min(duration_ms));
     let early_count = simulation.world.metrics.receipt_latencies_ms.len();
     simulation.run_for(duration_ms.saturating_sub(SETTLING_MS));
@@ -36,4 +43,19 @@ pub(super) fn run_dishonest_holders(seed: u64, options: &ScenarioOptions) -> Met
     let p99_s = compute_percentile_s(&mut metrics.receipt_latencies_ms[early_count..], 99);
     metrics.extra_figures.insert("settled_receipt_p99_s", p99_s);
     simulation.into_metrics()
+}
+
+/// Makes the checks of all attesters pass, which shows that nothing else keeps a false copy out of a receipt.
+struct UncheckedAttestations;
+
+impl Actor for UncheckedAttestations {
+    fn filter_holder_action(&mut self, world: &mut World, index: NodeIndex, action: Action) -> Option<Action> {
+        match action {
+            Action::RunSpotCheck { check, .. } if matches!(check.kind, SpotCheckKind::Attestation { .. }) => {
+                world.schedule_holder_event(index, 0, Event::SpotCheckFinished { check, result: Ok(()) });
+                None
+            }
+            action => Some(action),
+        }
+    }
 }

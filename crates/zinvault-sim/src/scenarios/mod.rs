@@ -126,6 +126,9 @@ pub struct ScenarioOptions {
     /// What the members of `dishonest-holders` do, in equal groups [default: all]
     #[arg(long, value_delimiter = ',')]
     pub strategies: Vec<HolderStrategy>,
+    /// In `dishonest-holders`, every check for an attestation passes unread. This control must violate `receipt`
+    #[arg(long)]
+    pub skip_attestation_checks: bool,
     /// Set a ledger parameter, unless the scenario sets it itself
     #[arg(long = "set", value_name = "PARAMETER=VALUE", value_parser = parse_override)]
     pub overrides: Vec<(String, String)>,

@@ -77,16 +77,25 @@ fn backdated_chains_after_a_stall_violate_no_promise() {
 }
 
 #[test]
-fn omitted_chunks_reach_no_receipt() {
-    let run_version = |version| {
+fn omitted_chunks_reach_a_receipt_only_without_the_attesters_checks() {
+    let run_version = |version, skip_attestation_checks| {
         let (strategies, protocol_version) = (vec![HolderStrategy::OmitChunks], Some(version));
         let (nodes, blocks) = (Some(10), Some(40));
-        let options = ScenarioOptions { nodes, blocks, strategies, protocol_version, ..ScenarioOptions::default() };
+        let options = ScenarioOptions {
+            nodes,
+            blocks,
+            strategies,
+            protocol_version,
+            skip_attestation_checks,
+            ..ScenarioOptions::default()
+        };
         run_seeds(Scenario::DishonestHolders, 0..1, &options, |_| ())
     };
     for version in zinvault_ledger::version::MIN_LIVE_VERSION..=zinvault_ledger::version::PROTOCOL_VERSION {
-        let report = run_version(version);
+        let report = run_version(version, false);
         assert!(report.violations == 0 && report.extra_figures["mean_faked_replicas"] > 0.0, "{report:#?}");
+        let control = run_version(version, true);
+        assert!(control.violated_properties.contains(&Property::Receipt), "{control:#?}");
     }
 }
 
