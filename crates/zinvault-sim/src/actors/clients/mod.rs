@@ -31,6 +31,8 @@ use crate::world::{NodeIndex, World};
 
 /// Files of one size are equal, so each upload has a range of sequence numbers to itself.
 const SEQUENCES_PER_UPLOAD: u32 = 64;
+/// A gateway subscribes at the nearest of this many nodes.
+const PROBED_NODE_COUNT: usize = 24;
 const FOLLOWER_PERIOD_MS: u64 = 1_000;
 const FOLLOWER_TOKEN: u64 = 0;
 const ARRIVAL_TOKEN: u64 = 1;
@@ -60,6 +62,7 @@ struct ActiveUpload {
     /// The time of the latest [`Task::PassTimeout`] of this phase.
     pass_timeout_ms: Option<u64>,
     deal_id: DealId,
+    has_looked_up: bool,
     phase: Phase,
     /// Tasks with a lower token belong to an earlier phase.
     first_token: u64,
@@ -175,6 +178,7 @@ impl Clients {
             slot: None,
             pass_timeout_ms: None,
             deal_id: deal.compute_id(),
+            has_looked_up: false,
             phase: Phase::Querying,
             first_token: 0,
         };
@@ -195,8 +199,10 @@ impl Clients {
             Step::LookUp => {
                 self.gateways.refresh_order(gateway_index, ORDER_REFRESH_AGE_MS);
                 upload.machine.start_lookup(self.gateways.get_context(gateway_index));
-                let delays_ms = (0..compute_quorum(world.config.operator_count)).map(|_| draw_client_delay_ms(world));
-                let round_trip_ms = 2 * delays_ms.max().unwrap_or(0);
+                // A gateway knows its accounts' deals, so its first look-up needs no request.
+                let has_requests = std::mem::replace(&mut upload.has_looked_up, true);
+                let request_count = if has_requests { compute_quorum(world.config.operator_count) } else { 0 };
+                let round_trip_ms = 2 * (0..request_count).map(|_| draw_client_delay_ms(world)).max().unwrap_or(0);
                 self.schedule_task(world, round_trip_ms, index, Task::FinishLookup);
             }
             Step::Send { deal_id } => {
@@ -277,9 +283,7 @@ impl Clients {
                 let context = self.gateways.get_context(upload.gateway_index);
                 if last_depth > Some(0) || last_depth.is_none() && upload.machine.has_void_batch(context) {
                     let step = upload.machine.handle_release(context);
-                    self.enter_phase(index, Phase::Querying);
-                    let delay_ms = self.draw_announcement_delay_ms(world);
-                    return self.schedule_task(world, delay_ms, index, Task::Step(step));
+                    return self.schedule_after_push(world, index, Task::Step(step));
                 }
                 let is_on_chain = last_depth.is_some();
                 if std::mem::replace(is_recorded, is_on_chain) != is_on_chain {
@@ -287,27 +291,28 @@ impl Clients {
                 }
                 let saved_heights = self.final_deals.list_deals(index).find_map(|(_, deal)| deal.saved_heights);
                 if saved_heights.is_some_and(|(_, outcome_height)| outcome_height <= chain.finalized_height) {
-                    self.request_after_block(world, index, Task::FinishHolderQuery);
+                    self.schedule_after_push(world, index, Task::FinishHolderQuery);
                 }
             }
             &mut Phase::Confirming { tip_height, finalized_height }
                 if tip_height <= view.get_certified_block().height && finalized_height <= chain.finalized_height =>
             {
-                self.request_after_block(world, index, Task::FinishReceipt);
+                self.schedule_after_push(world, index, Task::FinishReceipt);
             }
             _ => {}
         }
     }
 
-    /// Performs `task` after a node has announced its block, and the client has made one request.
-    fn request_after_block(&mut self, world: &mut World, index: UploadIndex, task: Task) {
+    /// Performs `task` once a near node has pushed the followed view's events and proofs.
+    fn schedule_after_push(&mut self, world: &mut World, index: UploadIndex, task: Task) {
         self.enter_phase(index, Phase::Querying);
-        let delay_ms = self.draw_announcement_delay_ms(world) + 2 * draw_client_delay_ms(world);
+        let delay_ms = self.draw_announcement_delay_ms(world);
         self.schedule_task(world, delay_ms, index, task);
     }
 
     fn draw_announcement_delay_ms(&self, world: &mut World) -> u64 {
-        (self.follower.update_ms + draw_client_delay_ms(world)).saturating_sub(world.now_ms())
+        let delays_ms = (0..PROBED_NODE_COUNT.min(world.nodes.len())).map(|_| draw_client_delay_ms(world));
+        (self.follower.update_ms + delays_ms.min().unwrap_or(0)).saturating_sub(world.now_ms())
     }
 
     /// Tells the clients that have uploads of the releases in the blocks above `known_height`.
