@@ -24,7 +24,7 @@ Now the second row is gone, and the third has [two direct delays](early-checks.m
 | **One root for each acknowledgement, checked with the attestation's samples** | Chosen. A leaf belongs to one chunk of one copy, so any path to the root proves that it was known. Skipped deals and reorgs change nothing |
 
 A preseal only dates a seal. `Saved` still needs the synced copies, their attested records and the standbys, and its block must be final. What is given up:
-the records of the *stored* roots are final, but need not lie under k blocks. Those roots differ from the presealed copy in 32 tickets a block.
+the records of the *stored* roots are final, but need not lie under k blocks. Those roots differ from the presealed copy in 32 tickets a block. A [review](what-a-receipt-buries.md) later made each preseal an outcome of its block.
 
 Three details were needed for soundness:
 

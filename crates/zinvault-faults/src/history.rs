@@ -28,6 +28,9 @@ pub struct Setup {
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Replica {
     pub operator_id: String,
+    /// A file's status has none.
+    #[serde(default)]
+    pub replica_root: String,
 }
 
 /// A receipt without its proofs.
@@ -61,6 +64,7 @@ pub enum Record {
     Seal {
         operator_id: String,
         volume_id: u32,
+        replica_root: String,
     },
     /// Refunds the volume's last `deal_count` deals and catalog entries.
     DealsReleased {

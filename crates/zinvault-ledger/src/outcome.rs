@@ -161,6 +161,14 @@ pub enum Outcome {
         first_height: Option<Height>,
         event_count: u64,
     },
+    /// The holder has sealed this block's deals from `first_chunk` on. See [`crate::preseal::Preseal::compute_root`].
+    PresealRecorded {
+        volume_id: VolumeId,
+        operator_id: OperatorId,
+        replica_root: Hash,
+        first_chunk: u64,
+        sealed_chunk_count: u64,
+    },
 }
 
 impl Outcome {
@@ -190,6 +198,7 @@ impl Outcome {
             | Self::StandbyChanged { volume_id, .. }
             | Self::StandbyEnded { volume_id, .. }
             | Self::SealRecorded { volume_id, .. }
+            | Self::PresealRecorded { volume_id, .. }
             | Self::AuditOpened { volume_id, .. }
             | Self::AuditPassed { volume_id, .. }
             | Self::AuditFailed { volume_id, .. }

@@ -11,7 +11,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use zinvault_seal::{Hash, merkle};
 
 use crate::codec::hash_value;
-use crate::ids::{OperatorId, REPLICA_COUNT};
+use crate::ids::{Height, OperatorId, REPLICA_COUNT};
+use crate::outcome::Outcome;
 use crate::records::Acknowledgement;
 use crate::saved::RecordedSeal;
 use crate::volume::{Append, Volume};
@@ -34,6 +35,13 @@ pub struct Preseal {
     pub roots: Vec<Hash>,
     /// The other holders that have attested it.
     pub attester_ids: Vec<OperatorId>,
+}
+
+impl Preseal {
+    /// Computes the root that the block's record and a receipt name.
+    pub fn compute_root(&self) -> Hash {
+        merkle::compute_root(self.roots.iter().copied())
+    }
 }
 
 impl Append {
@@ -73,6 +81,19 @@ impl Volume {
         }
     }
 
+    /// Lists an outcome for each preseal of the deals that the block at `height` has appended.
+    pub(crate) fn list_preseal_records(&self, height: Height) -> impl Iterator<Item = Outcome> {
+        self.appends.iter().filter(move |append| append.height == height).flat_map(|append| {
+            append.preseals.iter().map(|preseal| Outcome::PresealRecorded {
+                volume_id: self.id,
+                operator_id: preseal.operator_id,
+                replica_root: preseal.compute_root(),
+                first_chunk: append.first_chunk,
+                sealed_chunk_count: append.prefix.chunk_count,
+            })
+        })
+    }
+
     /// Lists the preseals of unsaved deals, each as its id, its append's index and its own index there.
     pub(crate) fn list_preseal_ids(&self) -> impl Iterator<Item = (Hash, usize, usize)> {
         self.appends.iter().enumerate().flat_map(|(append_index, append)| {
@@ -93,19 +114,16 @@ impl Volume {
 
     /// Extends `previous`, a seal of all chunks before `append`, by the same holder's attested preseal of `append`.
     ///
-    /// The result's root commits to both, and its height is that of the later one. A `Saved` also proves the earlier
-    /// deals of its volume, so it must not name a block in which those had no record yet.
+    /// The result names the root and the block of the later of the two records. A `Saved` also proves the earlier deals
+    /// of its volume, so it must not name a block in which those had no record yet.
     pub(crate) fn extend_seal(&self, previous: RecordedSeal, append: &Append) -> Option<RecordedSeal> {
         let preseal = append.find_preseal(&previous.operator_id)?;
         let attester_count = self.holder_ids().iter().filter(|id| preseal.attester_ids.contains(id)).count();
-        let roots = (append.first_chunk > 0).then_some(previous.replica_root).into_iter();
-        (attester_count == REPLICA_COUNT - 1 && previous.sealed_chunk_count >= append.first_chunk).then(|| {
-            RecordedSeal {
-                operator_id: previous.operator_id,
-                replica_root: merkle::compute_root(roots.chain(preseal.roots.iter().copied())),
-                sealed_chunk_count: append.prefix.chunk_count,
-                height: previous.height.max(append.height),
-            }
-        })
+        let (replica_root, height) = match previous.height > append.height {
+            true => (previous.replica_root, previous.height),
+            false => (preseal.compute_root(), append.height),
+        };
+        (attester_count == REPLICA_COUNT - 1 && previous.sealed_chunk_count >= append.first_chunk)
+            .then_some(RecordedSeal { replica_root, sealed_chunk_count: append.prefix.chunk_count, height, ..previous })
     }
 }

@@ -13,10 +13,10 @@ use crate::light::VerifiedChain;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct RecordedSeal {
     pub operator_id: OperatorId,
-    /// The root of a seal record, or that over the previous seal's root and those of a [`crate::preseal::Preseal`].
+    /// The root of the last among the seal records and [`crate::preseal::Preseal`]s that together cover those chunks.
     pub replica_root: Hash,
     pub sealed_chunk_count: u64,
-    /// The height of the block that holds the seal record, or the last of those roots.
+    /// The height of the block that has that record.
     pub height: Height,
 }
 

@@ -7,10 +7,10 @@ use crate::history::Entry;
 
 /// Returns labelled entries. Node 3 is killed permanently, and one read fails while gateway 1 is down.
 fn build_valid_history() -> Vec<(&'static str, Value)> {
-    let replicas = json!([{"operator_id": "a"}, {"operator_id": "b"}, {"operator_id": "c"}]);
+    let replicas = json!(["a", "b", "c"].map(|operator_id| json!({"operator_id": operator_id, "replica_root": "r"})));
     let build_deal = |file_id, account_id| json!([{"type": "deal", "file_id": file_id, "account_id": account_id, "price": 10, "volume_id": 1}]);
-    let seals =
-        json!(["a", "b", "c"].map(|operator_id| json!({"type": "seal", "operator_id": operator_id, "volume_id": 1})));
+    let build_seal = |id| json!({"type": "seal", "operator_id": id, "volume_id": 1, "replica_root": "r"});
+    let seals = json!(["a", "b", "c"].map(build_seal));
     let build_block = |node: usize, height: u64, records: Value| {
         json!({"block": {"node": node, "block": {
             "height": height, "hash": format!("h{height}"), "depth": 6, "finalized": true, "pruned": false,
@@ -86,6 +86,7 @@ fn valid_history_passes_every_check() {
 fn unsupported_receipts_are_violations() {
     assert_violation("receipt", "receipt", "/event/receipt/replicas/2/operator_id", json!("a"));
     assert_violation("receipt", "receipt", "/event/receipt/replicas/2/operator_id", json!("d"));
+    assert_violation("receipt", "receipt", "/event/receipt/replicas/2/replica_root", json!("other"));
     assert_violation("receipt", "receipt", "/event/receipt/sha256", json!("other"));
     assert_violation("receipt", "seal_block", "/event/block/block/depth", json!(5));
     assert_violation("receipt", "verification", "/event/verification/error", json!("bad proof"));

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::History;
-use crate::history::{Event, Receipt, Record};
+use crate::history::{Event, Receipt, Record, Replica};
 
 /// Each receipt passes `zinvault verify` and matches its upload and the nodes' blocks.
 pub fn check_receipts(history: &History) -> Vec<String> {
@@ -34,17 +34,20 @@ pub fn check_receipts(history: &History) -> Vec<String> {
     violations
 }
 
+/// Each copy of the receipt is a `seal` record with that root, in the deal's block or later. The last is in the receipt's block.
 fn is_recorded(history: &History, receipt: &Receipt) -> bool {
     history.list_deals(&receipt.file_id).iter().any(|deal| {
-        let blocks =
-            history.buried_blocks.range(deal.height + 1..).take_while(|(height, _)| **height <= receipt.block_height);
-        let sealers = blocks.flat_map(|(_, block)| &block.records).filter_map(|record| match record {
-            Record::Seal { operator_id, volume_id } if *volume_id == deal.volume_id => Some(operator_id),
-            _ => None,
-        });
-        let sealers: BTreeSet<_> = sealers.collect();
+        let find_height = |replica: &Replica| {
+            let is_seal = |record: &Record| {
+                matches!(record, Record::Seal { operator_id, volume_id, replica_root }
+                    if (operator_id, *volume_id, replica_root) == (&replica.operator_id, deal.volume_id, &replica.replica_root))
+            };
+            let mut blocks = history.buried_blocks.range(deal.height..);
+            blocks.find(|(_, block)| block.records.iter().any(is_seal)).map(|(height, _)| *height)
+        };
+        let heights: Option<Vec<_>> = receipt.replicas.iter().map(find_height).collect();
         (deal.account_id, deal.price) == (&receipt.account_id, receipt.price)
-            && receipt.replicas.iter().all(|replica| sealers.contains(&replica.operator_id))
+            && heights.and_then(|heights| heights.into_iter().max()) == Some(receipt.block_height)
     })
 }
 

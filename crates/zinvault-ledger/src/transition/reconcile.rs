@@ -13,6 +13,8 @@ impl Transition<'_> {
     pub(crate) fn reconcile_volumes(&mut self) -> Vec<VolumeId> {
         for &AppendedDeals { volume_id, first_deal_index, prefix, .. } in self.appended.values() {
             self.outcomes.push(Outcome::DealsAppended { volume_id, first_deal_index, prefix });
+            let volume = self.state.get_volume(volume_id);
+            self.outcomes.extend(volume.into_iter().flat_map(|it| it.list_preseal_records(self.state.height())));
         }
         self.retire_lost_operators();
         self.expire_maintenance();

@@ -26,7 +26,10 @@ fn draw_batch(chain: &mut TestChain, random: &mut StdRng) -> Option<VerifiedBatc
     let (volume_id, holder_id, replica_root) = (volume.id, replica.operator_id, replica.version.replica_root);
     let amount = random.random_range(0..INITIAL_BALANCE / 2);
     Some(match random.random_range(0..126) {
-        0..40 => chain.build_upload(account_id, volume_id, &vec![0; random.random_range(0..3_000)]),
+        choice @ 0..40 => {
+            let has_root = [choice < 20 && chain.state.rules().has_preseals; 3];
+            chain.build_presealed_upload(account_id, volume_id, &vec![0; random.random_range(0..3_000)], has_root)
+        }
         40..46 => {
             chain.sign_deposit(derive_account_keyring(account_index).public_key(), amount, random.random_range(1..4))
         }

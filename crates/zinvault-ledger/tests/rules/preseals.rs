@@ -12,6 +12,7 @@ use zinvault_ledger::records::{SealBatch, SealRecord, Signable};
 use zinvault_ledger::saved::Saved;
 use zinvault_ledger::state::State;
 use zinvault_ledger::test_utils::*;
+use zinvault_ledger::transition::BuiltBlock;
 
 use crate::support::*;
 
@@ -24,6 +25,8 @@ struct PresealedVolume {
     holder_ids: [OperatorId; 3],
     first_height: Height,
     file_count: u64,
+    /// The height, operator and root of each seal record and preseal in the outcomes so far.
+    recorded_roots: Vec<(Height, OperatorId, Hash)>,
 }
 
 impl PresealedVolume {
@@ -35,7 +38,14 @@ impl PresealedVolume {
         let id = chain.find_writable_volume().unwrap();
         let holder_ids = get_volume(&chain, id).holder_ids();
         chain.non_sealer_ids.extend(holder_ids);
-        Self { id, holder_ids, first_height: chain.state.height() + 1, file_count: 0, chain }
+        Self {
+            id,
+            holder_ids,
+            first_height: chain.state.height() + 1,
+            file_count: 0,
+            recorded_roots: Vec::new(),
+            chain,
+        }
     }
 
     /// Builds a batch of a new file, in which the holders marked in `has_root` state a presealed root.
@@ -47,7 +57,13 @@ impl PresealedVolume {
 
     fn record_uploads(&mut self, has_roots: &[[bool; 3]]) {
         let batches = has_roots.iter().map(|has_root| self.build_upload(*has_root)).collect();
-        assert_eq!(self.chain.produce_block(batches).skipped, []);
+        assert_eq!(self.produce_block(batches).skipped, []);
+    }
+
+    fn produce_block(&mut self, batches: Vec<VerifiedBatch>) -> BuiltBlock {
+        let built = self.chain.produce_block(batches);
+        self.recorded_roots.extend(list_recorded_roots(&built));
+        built
     }
 
     fn sign_preseal_attestations(&self, attester_id: OperatorId) -> VerifiedBatch {
@@ -68,13 +84,27 @@ impl PresealedVolume {
     fn save_deals(&mut self) -> Vec<(u32, [Height; 3])> {
         self.chain.non_sealer_ids.clear();
         let blocks = self.chain.run_until(State::is_idle);
+        self.recorded_roots.extend(blocks.iter().flat_map(list_recorded_roots));
         let saves = blocks.iter().flat_map(|built| list_saves(&built.applied.outcomes));
         let describe_save = |saved: Saved| {
             assert!(saved.seals.iter().all(|seal| seal.sealed_chunk_count >= saved.saved_chunk_count));
+            for seal in saved.seals {
+                let is_recorded = self.recorded_roots.contains(&(seal.height, seal.operator_id, seal.replica_root));
+                assert!(is_recorded, "no block has {seal:?}");
+            }
             (saved.prefix.deal_count, saved.seals.map(|seal| seal.height - self.first_height))
         };
         saves.filter(|saved| saved.volume_id == self.id).map(describe_save).collect()
     }
+}
+
+fn list_recorded_roots(built: &BuiltBlock) -> impl Iterator<Item = (Height, OperatorId, Hash)> {
+    let height = built.applied.state.height();
+    built.applied.outcomes.iter().filter_map(move |outcome| match *outcome {
+        Outcome::SealRecorded { operator_id, version, .. } => Some((height, operator_id, version.replica_root)),
+        Outcome::PresealRecorded { operator_id, replica_root, .. } => Some((height, operator_id, replica_root)),
+        _ => None,
+    })
 }
 
 fn list_saves(outcomes: &[Outcome]) -> Vec<Saved> {
@@ -128,6 +158,21 @@ fn later_preseals_never_date_an_earlier_deal_before_its_own_record() {
 }
 
 #[test]
+fn preseal_that_precedes_a_late_record_is_dated_by_that_record() {
+    let mut volume = PresealedVolume::start(build_parameters());
+    volume.record_uploads(&[[false; 3]]);
+    let sign_record = |holder_id| {
+        let records = volume.chain.seal_volumes(&holder_id, Hash::ZERO);
+        volume.chain.sign_seals(holder_id, records)
+    };
+    let batches = volume.holder_ids.map(sign_record).into();
+    volume.record_uploads(&[ALL]);
+    volume.produce_block(batches);
+    volume.attest_preseals(&[0, 1, 2]);
+    assert_matches!(volume.save_deals().last(), Some((2, heights)) if heights.iter().all(|it| *it >= 2));
+}
+
+#[test]
 fn preseals_count_again_once_their_blocks_follow_the_last_late_record() {
     let mut volume = PresealedVolume::start(build_parameters());
     volume.record_uploads(&[[false; 3]]);
@@ -136,7 +181,7 @@ fn preseals_count_again_once_their_blocks_follow_the_last_late_record() {
         volume.chain.sign_seals(holder_id, records)
     };
     let batches = volume.holder_ids.map(sign_record).into();
-    volume.chain.produce_block(batches);
+    volume.produce_block(batches);
     volume.record_uploads(&[ALL]);
     volume.attest_preseals(&[0, 1, 2]);
     assert_eq!(volume.save_deals(), [(1, [1; 3]), (2, [2; 3])]);
@@ -146,10 +191,10 @@ fn preseals_count_again_once_their_blocks_follow_the_last_late_record() {
 fn attestation_does_not_cover_a_batch_that_the_block_appends_after_it() {
     let mut volume = PresealedVolume::start(build_parameters());
     let (first, second) = (volume.build_upload(ALL), volume.build_upload(ALL));
-    let mut fork = PresealedVolume { chain: volume.chain.clone(), ..volume };
+    let mut fork = PresealedVolume { chain: volume.chain.clone(), recorded_roots: Vec::new(), ..volume };
     fork.chain.produce_block(vec![first.clone()]);
     let attestations = fork.holder_ids.map(|attester_id| fork.sign_preseal_attestations(attester_id));
-    volume.chain.produce_block(vec![first, second]);
+    volume.produce_block(vec![first, second]);
     for batch in attestations {
         let Batch::Seals(signed) = batch.batch() else { panic!("expected a seal batch") };
         let batch = volume.chain.sign_seal_batch(signed.body.operator_id, Vec::new(), signed.body.attestations.clone());

@@ -70,6 +70,16 @@ enum RecordDocument<'a> {
         #[serde(flatten)]
         version: ReplicaVersion,
     },
+    /// A holder's root of the chunks that it has sealed before their block.
+    #[serde(rename = "seal")]
+    Preseal {
+        volume_id: VolumeId,
+        operator_id: OperatorId,
+        replica_root: Hash,
+        first_chunk: u64,
+        sealed_chunk_count: u64,
+        is_preseal: bool,
+    },
     #[serde(untagged)]
     Outcome(&'a Outcome),
     /// An account's record that has no outcome.
@@ -132,6 +142,17 @@ fn describe_block<'a>(
         Outcome::DealsAppended { .. } => None,
         Outcome::SealRecorded { volume_id, operator_id, version } => {
             Some(RecordDocument::Seal { volume_id, operator_id, version })
+        }
+        Outcome::PresealRecorded { volume_id, operator_id, replica_root, first_chunk, sealed_chunk_count } => {
+            let is_preseal = true;
+            Some(RecordDocument::Preseal {
+                volume_id,
+                operator_id,
+                replica_root,
+                first_chunk,
+                sealed_chunk_count,
+                is_preseal,
+            })
         }
         _ => Some(RecordDocument::Outcome(outcome)),
     });

@@ -186,7 +186,7 @@ fn plaintext_and_refreshed_copies_are_deleted_once_their_successors_are_final() 
     let blocks = (1..).map_while(|height| devnet.get_node_json(holder, &format!("/v1/blocks/{height}")));
     let records: Vec<_> = blocks.flat_map(|block| block["records"].as_array().unwrap().clone()).collect();
     let mut sealed_copies = std::collections::HashSet::new();
-    let mut seals = records.iter().filter(|record| record["type"] == "seal");
+    let mut seals = records.iter().filter(|record| record["type"] == "seal" && record["is_preseal"] != true);
     assert!(
         seals.any(|seal| !sealed_copies.insert((&seal["volume_id"], &seal["operator_id"]))),
         "no refresh is recorded"
