@@ -27,6 +27,7 @@ mod interface;
 pub mod interim;
 mod outbox;
 pub mod retention;
+mod saving_lag;
 pub mod sealing;
 mod shard_signer;
 

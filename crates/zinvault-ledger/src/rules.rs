@@ -160,6 +160,8 @@ define_rules! {
 
     /// How often in one volume a standby that has missed a timeout may catch up instead of being replaced.
     pub(crate) max_standby_graces: u8 = 0 => 0 => 2;
+    /// Whether a filing waits only one round trip for the last standby of a volume that has all the others.
+    pub(crate) lets_one_standby_trail: bool = false, version5 = true;
     /// Whether a standby's copy counts only once two holders have attested it.
     pub(crate) attests_standbys: bool = false => false => true;
     /// Whether a new volume gets a third standby if the archive's storage factor allows it.

@@ -123,6 +123,12 @@ impl Volume {
         self.list_good_standbys(self.saved_prefix.chunk_count)
     }
 
+    /// Lists the current standbys, and those that have fallen behind and still have time to catch up.
+    pub fn list_following_standbys(&self) -> impl Iterator<Item = &Standby> {
+        self.list_expected_standbys()
+            .filter(|it| it.version.sealed_chunk_count > 0 || it.covers(self.saved_prefix.chunk_count))
+    }
+
     /// Counts the chunks of `standby` that have been checked, as a standby's or as a replacement's.
     ///
     /// A record from before protocol version 4 has had only spot checks, and counts.

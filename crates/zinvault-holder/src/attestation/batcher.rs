@@ -16,6 +16,7 @@ use zinvault_ledger::volume::Volume;
 
 use crate::Action;
 use crate::context::Context;
+use crate::saving_lag::find_median_wait_ms;
 use crate::sealing::{NewRecord, Sealing, get_sealing_window_ms, sign_seal_batch};
 
 /// The length of a short slot, for each active volume. That is 120 batches a second in the network.
@@ -75,6 +76,15 @@ fn starts_confirmation(context: &Context, volume_id: VolumeId, chunk_count: u64)
         let is_new = |end| recorded_count < end && end <= chunk_count;
         volume.appends.iter().any(|it| is_new(it.prefix.chunk_count) && it.find_preseal(&context.operator_id).is_none())
     })
+}
+
+/// Computes the slot of a node whose inputs wait. It relieves the network and not that node, so it is at most half of the
+/// time for which the median volume has been waiting.
+fn compute_overload_spacing_ms(context: &Context) -> u64 {
+    match context.view.queue_delay_ms.saturating_mul(QUEUE_DELAY_FACTOR).min(MAX_OVERLOAD_SPACING_MS) {
+        0 => 0,
+        spacing_ms => find_median_wait_ms(context.tip()).map_or(spacing_ms, |wait_ms| spacing_ms.min(wait_ms / 2)),
+    }
 }
 
 /// Asks the holders to check the version of `record`, if receipts may wait for it.
@@ -168,9 +178,8 @@ impl SealBatcher {
             volume_count.saturating_mul(if is_short { SHORT_SLOT_MS } else { LONG_SLOT_MS })
         };
         let slot_ms = self.records.keys().map(|id| (*id, false)).chain(attested_ids).map(compute_volume_slot_ms).min();
-        let overload_ms = context.view.queue_delay_ms.saturating_mul(QUEUE_DELAY_FACTOR).min(MAX_OVERLOAD_SPACING_MS);
         let slot_ms = slot_ms.unwrap_or(0).min(context.time_unit_ms() / MIN_BATCHES_PER_TIME_UNIT);
-        if self.is_urgent { slot_ms } else { slot_ms.max(overload_ms) }
+        if self.is_urgent { slot_ms } else { slot_ms.max(compute_overload_spacing_ms(context)) }
     }
 
     fn submit_batches(&mut self, context: &mut Context) {

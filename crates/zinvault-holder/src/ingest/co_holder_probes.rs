@@ -17,6 +17,7 @@ use super::probed_peer::{
 use super::quorum_contact::QuorumContact;
 use crate::Action;
 use crate::context::Context;
+use crate::saving_lag::LaggingVolumes;
 
 /// The probes stop after the open volumes have had no deal for this many time units.
 const ACTIVITY_UNITS: u64 = 6;
@@ -61,6 +62,7 @@ pub(super) struct CoHolderProbes {
     /// Those of them that filings wait for, or go to next.
     urgent_ids: BTreeSet<VolumeId>,
     late_volumes: LateVolumes,
+    lagging_volumes: LaggingVolumes,
     /// What the last tip has shown, until it is reported.
     late_sealers: Vec<(VolumeId, OperatorId)>,
     /// The tip for which those and the flags below were computed.
@@ -83,6 +85,11 @@ impl CoHolderProbes {
         let peer = self.peers.get(operator_id)?;
         let is_slow = peer.is_slow && peer.slow_ms >= MIN_SLOW_MS;
         peer.is_silent(context).then_some("silent").or(is_slow.then_some("slow"))
+    }
+
+    /// Returns whether the volume has recently saved its deals much later than the others, which can take its uploads.
+    pub fn is_lagging(&self, context: &Context, volume_id: VolumeId) -> bool {
+        self.can_avoid_slow_holders && self.lagging_volumes.is_avoided(context, volume_id)
     }
 
     pub fn is_silent(&self, context: &Context, operator_id: &OperatorId) -> bool {
@@ -226,6 +233,7 @@ impl CoHolderProbes {
         self.can_avoid_slow_holders = self.has_spare_operators && skipped_count <= order.len() / 2;
         let charged = state.list_operators().filter(|it| it.freeze.count_slots(state.ledger_time_ms()) > 0);
         self.has_many_charged_operators = charged.count() >= order.len().min(state.list_operators().count() / 2);
+        self.lagging_volumes.handle_tip(context);
         if self.late_volumes.handle_tip(state) {
             self.common_delay_ms = self.common_delay_ms.max(LATE_NETWORK_DELAY_MS);
         }

@@ -46,8 +46,12 @@ pub(super) struct CoHolders {
 }
 
 impl CoHolders {
-    /// Refuses uploads to `volume` while the probes show that one of its holders is silent or slow.
+    /// Refuses uploads to `volume` while the probes show that one of its holders is silent or slow, or while it lags.
     pub fn check_conditions(&self, context: &Context, volume: &Volume) -> Result<(), WireError> {
+        if self.probes.is_lagging(context, volume.id) {
+            let message = format!("volume {} saves its deals later than the other volumes", volume.id);
+            return Err(WireError::new(ErrorCode::NoWritableVolume, message));
+        }
         let find_fault = |id: OperatorId| match id == context.operator_id {
             true => self.probes.is_slow_disk(context.sync_ms).then_some((id, "slow")),
             false => Some((id, self.probes.find_fault(context, &id)?)),

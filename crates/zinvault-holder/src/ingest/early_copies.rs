@@ -66,7 +66,7 @@ impl Ingest<'_> {
         let Some(volume) = state.get_volume(volume_id) else { return Vec::new() };
         let entry_holder_id = find_sending_holder(state, volume, sender);
         let supplier_ids = volume.holder_ids().into_iter().filter(|id| Some(*id) != entry_holder_id).cycle();
-        (volume.list_current_standbys().zip(supplier_ids))
+        (volume.list_following_standbys().zip(supplier_ids))
             .filter(|(_, supplier_id)| *supplier_id == self.context.operator_id)
             .filter_map(|(it, _)| {
                 Some(CoHolder { id: it.operator_id, keys: state.get_operator(&it.operator_id)?.keys })

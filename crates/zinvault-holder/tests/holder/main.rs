@@ -6,6 +6,7 @@ mod decoding;
 mod ingest;
 mod plans;
 mod probes;
+mod saving_lag;
 mod sealing;
 mod standbys;
 mod support;

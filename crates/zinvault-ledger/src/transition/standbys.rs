@@ -18,6 +18,8 @@ const TIMEOUT_PERCENT: u64 = 25;
 const TIMEOUT_BLOCKS: u64 = 3;
 /// The timeout adds the time that those deals take at this multiple of `min_sealing_rate`.
 const TIMEOUT_RATE_FACTOR: u64 = 16;
+/// The round trips for which deals wait for a standby that may trail.
+const TRAILING_ROUND_TRIP_COUNT: u64 = 1;
 /// The time units for which a standby that has missed the timeout may catch up.
 const GRACE_UNITS: u64 = 3;
 /// The most standbys that stay as sources although they do not count.
@@ -214,8 +216,9 @@ impl Transition<'_> {
                 self.lapse_late_standby(volume, index);
             }
         }
-        let savable_count =
-            volume.list_current_standbys().map(|it| it.version.sealed_chunk_count).fold(covered_count, u64::min);
+        let trailing_id = self.let_last_standby_trail(volume);
+        let awaited_standbys = volume.list_current_standbys().filter(|it| Some(it.operator_id) != trailing_id);
+        let savable_count = awaited_standbys.map(|it| it.version.sealed_chunk_count).fold(covered_count, u64::min);
         // One timeout applies to all waiting deals, so that acknowledging them one at a time gains nothing.
         let append_ends = volume.appends.iter().map(|append| append.prefix.chunk_count);
         let waiting_end = append_ends.filter(|end| (savable_count + 1..=covered_count).contains(end)).max();
@@ -231,6 +234,27 @@ impl Transition<'_> {
             running.unwrap_or(ProgressMark { height, time_ms, chunk_count })
         });
         savable_count
+    }
+
+    /// Ends the wait for one late standby if all the others have the deals. It stays active, and must catch up like a new one.
+    ///
+    /// The slowest of a volume's sealers would otherwise set the time of every receipt. See `journal/tail-of-saved.md`.
+    fn let_last_standby_trail(&mut self, volume: &mut Volume) -> Option<OperatorId> {
+        let block_count = self.state.pace().count_blocks(TRAILING_ROUND_TRIP_COUNT);
+        let is_due = |timeout: &ProgressMark| timeout.height + block_count <= self.height() + TIMEOUT_BLOCKS;
+        let ProgressMark { chunk_count, .. } = volume.standbys.timeout.filter(is_due)?;
+        let prompt_count = volume.list_good_standbys(chunk_count).count();
+        let may_trail = self.state.rules().lets_one_standby_trail
+            && !self.state.is_bulk_volume(volume.id)
+            && prompt_count + 1 == volume.list_current_standbys().count()
+            && prompt_count >= volume.count_required_standbys(self.parameters).saturating_sub(1).max(1);
+        // One that has no record yet is cheap to replace.
+        let is_late = |it: &Standby| it.covers(volume.saved_prefix.chunk_count.max(1)) && !it.covers(chunk_count);
+        let index = volume.standbys.copies.iter().position(is_late).filter(|_| may_trail)?;
+        self.pay_standby(volume, index, self.now_ms());
+        let standby = &mut volume.standbys.copies[index];
+        standby.catch_up_deadline_ms.get_or_insert(self.now_ms() + GRACE_UNITS * self.parameters.time_unit_ms);
+        Some(standby.operator_id)
     }
 
     /// Returns whether no standby could catch up before the release of a new deal.

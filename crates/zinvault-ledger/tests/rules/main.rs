@@ -32,6 +32,7 @@ mod standbys;
 mod storage_estimate;
 mod support;
 mod ticket_schedule;
+mod trailing_standbys;
 mod transfers;
 mod upload_order;
 mod withholding;

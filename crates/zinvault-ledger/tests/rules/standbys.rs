@@ -150,12 +150,12 @@ fn upgrade_gives_old_volumes_standbys() {
 }
 
 #[test]
-fn late_standby_is_replaced_if_it_does_not_catch_up_or_is_late_a_third_time() {
+fn in_version_4_a_late_standby_is_replaced_if_it_does_not_catch_up_or_is_late_a_third_time() {
     // For each delay, whether the standby then sends its record, and whether it is expected to stay.
     for delays in [&[(false, false)][..], &[(true, true), (true, true), (true, false)]] {
         let parameters =
             Parameters { min_delay_ms: 100, lottery_mean_ms: 50, delay_bound_ms: 50, ..build_parameters() };
-        let mut chain = start_chain_with(parameters, 7);
+        let mut chain = start_chain_with(parameters.to_version(4), 7);
         let (volume_id, _) = save_upload(&mut chain, 5 << 10);
         let late_id = list_standby_ids(&chain, volume_id)[0];
         for &(is_returning, is_kept) in delays {

@@ -28,15 +28,15 @@ type Claim = (Height, Range<u64>, bool);
 /// Runs while `World::final_state` is still the state of the block's parent.
 #[derive(Default)]
 pub(super) struct LedgerCheck {
-    /// The longest sealed chunk count among the final seal records, by volume, operator and height.
-    sealed_counts: BTreeMap<(VolumeId, OperatorId, Height), u64>,
-    /// The roots of the final seal records.
-    recorded_roots: BTreeSet<Hash>,
+    /// The roots of the final seal records and preseals, each with its volume, operator and height, and what it covers alone.
+    recorded_roots: BTreeMap<(VolumeId, OperatorId, Height, Hash), u64>,
     /// By volume and operator, oldest first.
     claims: BTreeMap<(VolumeId, OperatorId), Vec<Claim>>,
     recorded_deal_count: usize,
     released_deal_count: u32,
     saved_deal_count: u64,
+    /// Those that a standby lacked which had been current, and still had time to catch up.
+    short_deal_count: u64,
     /// Summed over the saved deals, from their blocks: the blocks to the last seal, and the blocks and time to `Saved`.
     saving_sums: [u64; 3],
     /// The blocks with deals, and those among them that an upload ticket has won.
@@ -51,14 +51,16 @@ impl LedgerCheck {
         let get_node = |seal: &RecordedSeal| &world.nodes[world.get_operator_index(&seal.operator_id)];
         let has_honest_holder = saved.seals.iter().any(|seal| get_node(seal).is_honest);
         let (volume_id, chunk_count) = (saved.volume_id, saved.saved_chunk_count);
-        let is_record = |seal: &RecordedSeal| self.recorded_roots.contains(&seal.replica_root);
-        let are_recorded = saved.seals.iter().all(|seal| match is_record(seal) {
-            true => {
-                self.sealed_counts.get(&(volume_id, seal.operator_id, seal.height)).is_some_and(|it| *it >= chunk_count)
-            }
-            false => self.count_claimed_chunks(volume_id, seal, has_honest_holder) >= chunk_count,
+        let find_record = |seal: &RecordedSeal| {
+            self.recorded_roots.get(&(volume_id, seal.operator_id, seal.height, seal.replica_root))
+        };
+        let is_whole = |seal: &RecordedSeal| find_record(seal) >= Some(&chunk_count);
+        let are_recorded = saved.seals.iter().all(|seal| {
+            is_whole(seal)
+                || find_record(seal).is_some()
+                    && self.count_claimed_chunks(volume_id, seal, has_honest_holder) >= chunk_count
         });
-        let are_sealed = saved.seals.iter().all(|seal| match is_record(seal) {
+        let are_sealed = saved.seals.iter().all(|seal| match is_whole(seal) {
             true => get_node(seal).sealing_log.has_sealed(volume_id, &seal.replica_root, chunk_count),
             false => get_node(seal).sealing_log.has_sealed_prefix(volume_id, chunk_count),
         });
@@ -71,9 +73,7 @@ impl LedgerCheck {
     }
 
     fn record_seal(&mut self, volume_id: VolumeId, operator_id: OperatorId, height: Height, version: &ReplicaVersion) {
-        let count = self.sealed_counts.entry((volume_id, operator_id, height)).or_default();
-        *count = version.sealed_chunk_count.max(*count);
-        self.recorded_roots.insert(version.replica_root);
+        self.recorded_roots.insert((volume_id, operator_id, height, version.replica_root), version.sealed_chunk_count);
         self.claims.entry((volume_id, operator_id)).or_default().push((height, 0..version.sealed_chunk_count, true));
     }
 
@@ -95,6 +95,10 @@ impl LedgerCheck {
         let mut saved_counts = BTreeMap::new();
         for outcome in &block.applied.outcomes {
             let Outcome::Saved(saved) = outcome else { continue };
+            let is_short = |it: &Volume| {
+                it.list_good_standbys(saved.saved_chunk_count).count() < it.list_following_standbys().count()
+            };
+            let lacks_standby = block.state().get_volume(saved.volume_id).is_some_and(is_short);
             let start = saved_counts.insert(saved.volume_id, saved.saved_chunk_count).unwrap_or(0);
             let appends = parent.get_volume(saved.volume_id).into_iter().flat_map(|volume| &volume.appends);
             for append in appends.filter(|it| (start..saved.saved_chunk_count).contains(&it.first_chunk)) {
@@ -103,6 +107,7 @@ impl LedgerCheck {
                 let values =
                     [saved.seal_height().saturating_sub(append.height), header.height - append.height, duration_ms];
                 self.saved_deal_count += deal_count;
+                self.short_deal_count += deal_count * u64::from(lacks_standby);
                 self.saving_sums.iter_mut().zip(values).for_each(|(sum, value)| *sum += value * deal_count);
             }
         }
@@ -233,6 +238,9 @@ impl Actor for LedgerCheck {
                 Outcome::SealRecorded { volume_id, operator_id, version } => {
                     self.record_seal(volume_id, operator_id, header.height, &version);
                 }
+                Outcome::PresealRecorded { volume_id, operator_id, replica_root, .. } => {
+                    self.recorded_roots.insert((volume_id, operator_id, header.height, replica_root), 0);
+                }
                 Outcome::Saved(ref saved) => self.check_saved(world, saved),
                 Outcome::ParityStarted { group_id, .. } => check_parity(world, state, group_id),
                 Outcome::Deposited { amount, .. } => expected_credits += amount,
@@ -279,6 +287,8 @@ impl Actor for LedgerCheck {
         let [seal_blocks, saved_blocks, saved_ms] =
             self.saving_sums.map(|sum| sum as f64 / self.saved_deal_count.max(1) as f64);
         let (block_count, upload_ticket_count) = self.upload_block_counts;
+        let short_share = self.short_deal_count as f64 / self.saved_deal_count.max(1) as f64;
+        world.metrics.set_figure("mean_trailing_standby_share", short_share);
         world.metrics.set_figure("mean_blocks_to_seal", seal_blocks);
         world.metrics.set_figure("mean_blocks_to_saved", saved_blocks);
         world.metrics.set_figure("mean_time_to_saved_s", saved_ms / 1e3);

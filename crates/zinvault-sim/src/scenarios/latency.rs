@@ -26,6 +26,10 @@ const PARTITION_MS: u64 = 60_000;
 const MAX_SETTLING_MS: u64 = 120_000;
 /// The time after an overload or a partition from which receipts count again.
 const OVERLOAD_RECOVERY_MS: u64 = 30_000;
+const STARVATION_MS: u64 = 5_000;
+/// A starved node has this part of the CPU that it needs, and its sealing rate is divided by the other.
+const STARVED_CPU_PERMILLE: f64 = 900.0;
+const STARVED_RATE_DIVISOR: u64 = 8;
 /// The delay of the links of distant operators.
 const DISTANT_DELAY_MS: u64 = 200;
 
@@ -43,6 +47,8 @@ pub enum Condition {
     Frozen,
     /// That fraction is slow: half of it has a fifth of its CPU, and the rest 10 Mbit/s
     Slow,
+    /// Every 5 s, another `--fault-fraction` of the operators (1%) has too little CPU, as on a busy hypervisor
+    Starved,
     /// The nodes with even and with odd indices are cut off from each other for 60 s
     Partition,
     /// The links change to delays of 0 to 2 s, and back
@@ -78,6 +84,10 @@ pub(super) fn run_latency(seed: u64, options: &ScenarioOptions) -> Metrics {
             simulation.world.metrics.receipt_latencies_ms.clear();
             fail_operators(&mut simulation.world, options.condition, options.fault_fraction.unwrap_or(0.1));
             measured_period_ms = Some(FAULT_MS - ONSET_LEAD_MS..FAULT_MS + ONSET_TAIL_MS);
+        }
+        Condition::Starved => {
+            starve_operators(&mut simulation, options.fault_fraction.unwrap_or(0.01), WARM_UP_MS + duration_ms);
+            measured_period_ms = Some(FAULT_MS..u64::MAX);
         }
         Condition::Partition => {
             simulation.run_for(FAULT_MS);
@@ -150,13 +160,39 @@ fn fail_operators(world: &mut World, condition: Condition, fraction: f64) {
     }
 }
 
-/// Reports the figures of an overload of `duration_ms` with the prefix `overload_`, and leaves the metrics to what follows.
-fn overload_nodes(simulation: &mut Simulation, duration_ms: u64) {
+/// Measures the cores that the mean node uses under load, and runs until [`FAULT_MS`].
+fn measure_needed_cores(simulation: &mut Simulation) -> f64 {
     simulation.run_for(WARM_UP_MS + LOAD_BEFORE_FAILURE_MS / 2);
     let start_usage = UsageSample::new(&simulation.world);
     simulation.run_for(LOAD_BEFORE_FAILURE_MS / 2);
+    let [(needed_cores, _), ..] = start_usage.compute_rates(&UsageSample::new(&simulation.world));
+    needed_cores
+}
+
+/// Until `end_ms`, gives `fraction` of the operators in turn less CPU than the mean node needs.
+fn starve_operators(simulation: &mut Simulation, fraction: f64, end_ms: u64) {
+    let millicores = (STARVED_CPU_PERMILLE * measure_needed_cores(simulation)).ceil() as u64;
+    let operator_count = simulation.world.config.operator_count;
+    let mut indices = (0..operator_count).cycle();
+    while simulation.world.now_ms() < end_ms {
+        let starved_indices = Vec::from_iter(indices.by_ref().take((operator_count as f64 * fraction).ceil() as usize));
+        for &index in &starved_indices {
+            let node = &mut simulation.world.nodes[index];
+            (node.machine.millicores, node.sealing_rate) = (millicores, node.sealing_rate / STARVED_RATE_DIVISOR);
+        }
+        simulation.run_for(STARVATION_MS);
+        let World { nodes, config, .. } = &mut simulation.world;
+        for index in starved_indices {
+            nodes[index].machine.millicores = config.millicores;
+            nodes[index].sealing_rate *= STARVED_RATE_DIVISOR;
+        }
+    }
+}
+
+/// Reports the figures of an overload of `duration_ms` with the prefix `overload_`, and leaves the metrics to what follows.
+fn overload_nodes(simulation: &mut Simulation, duration_ms: u64) {
+    let needed_cores = measure_needed_cores(simulation);
     let world = &mut simulation.world;
-    let [(needed_cores, _), ..] = start_usage.compute_rates(&UsageSample::new(world));
     world.nodes.iter_mut().for_each(|node| node.machine.millicores = (500.0 * needed_cores).ceil() as u64);
     let start_height = world.final_state.height();
     world.metrics.reorged_heights.clear();
