@@ -26,6 +26,8 @@ pub(crate) struct Context {
     pub free_disk_bytes: u64,
     /// How long the disk has recently taken for a sync.
     pub sync_ms: u64,
+    /// How long a new filing would wait for the sealing threads.
+    pub sealing_wait_ms: u64,
     /// Whether the operator takes no new work because of that.
     pub is_withdrawn: bool,
     /// The volumes whose stored versions get no seal record, because they are unusable or await a scan.

@@ -65,6 +65,7 @@ impl Holder {
             view,
             free_disk_bytes: 0,
             sync_ms: 0,
+            sealing_wait_ms: 0,
             is_withdrawn: false,
             unrecordable_ids: BTreeSet::new(),
             actions: VecDeque::new(),

@@ -22,6 +22,7 @@ mod pass;
 mod released_volumes;
 mod router;
 mod upload;
+mod volume_loads;
 mod window;
 
 pub use self::context::{

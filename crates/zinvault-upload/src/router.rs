@@ -13,6 +13,7 @@ use zinvault_wire::{Retry, RetryScope, VolumeRateLimiter};
 use crate::NodeHealth;
 use crate::health::AcknowledgementTimes;
 use crate::released_volumes::ReleasedVolumes;
+use crate::volume_loads::VolumeLoads;
 
 /// The bounds on the pause that a refusal can ask for.
 const MIN_PAUSE_MS: u64 = 100;
@@ -33,6 +34,8 @@ const MAX_FAILURE_COUNT: usize = 3;
 const MAX_WAIT_COUNT: u32 = 2;
 /// A connection to a spare target is used again after this time, which is below the client's idle timeout.
 const CONNECTION_REFRESH_MS: u64 = 60_000;
+/// The last group of spare volumes that takes the filings of volumes with a sealing wait. Each further one adds batches.
+const MAX_OVERFLOW_GROUP: u32 = 1;
 /// A larger file always gets the same order of volumes, so that a later pass finds the bytes of an interrupted one.
 const MAX_BALANCED_SIZE: u64 = 128 << 20;
 
@@ -112,6 +115,7 @@ pub struct Router {
     /// Of the small files.
     pub(crate) acknowledgement_times: AcknowledgementTimes,
     pub(crate) released_volumes: ReleasedVolumes,
+    loads: VolumeLoads,
 }
 
 impl Router {
@@ -158,8 +162,9 @@ impl Router {
                 record.pause_end_ms = now_ms.saturating_add(PROBE_INTERVAL_MS);
             } else if attempts.is_migrated || parameters.is_bulk_file(deal.size) {
                 record.bulk_limiter.add_excess_file(now_ms, deal.size.min(MAX_BALANCED_SIZE));
-            } else if target.volume_id.is_some() {
+            } else if let Some(volume_id) = target.volume_id {
                 record.rate_limiter.add_file(now_ms, deal.size);
+                self.loads.add_file(now_ms, volume_id, deal.size);
             }
         }
         selection
@@ -268,6 +273,18 @@ impl Router {
         self.records.entry(target).or_default().health.record_success();
     }
 
+    /// Takes the sealing wait that `target` has reported with its acknowledgements.
+    pub fn record_sealing_wait(&mut self, now_ms: u64, target: Target, wait_ms: u64) {
+        if let Some(volume) = self.find_volume(target).filter(|volume| !volume.is_bulk) {
+            self.loads.record_wait(now_ms, volume.volume_id, wait_ms);
+        }
+    }
+
+    /// Estimates how long a filing waits for the sealers of a typical volume. That needs several recent reports.
+    pub fn estimate_sealing_wait_ms(&self, now_ms: u64) -> Option<u64> {
+        self.loads.estimate_wait_ms(now_ms)
+    }
+
     /// Notes that `target` is unreachable, slow, or unable to take uploads.
     pub fn record_failure(&mut self, now_ms: u64, target: Target) {
         let record = self.records.entry(target).or_default();
@@ -332,6 +349,7 @@ impl Router {
     ///
     /// Within a group the order is that of a rendezvous hash, so an account keeps its volume while others come and go.
     /// Bulk volumes that this sender keeps busy come after all others but the skipped ones, the least busy first.
+    /// Ordinary volumes with a sealing wait follow the first spare ones, and a busy sender spreads over its group.
     fn rank_volumes(&self, now_ms: u64, deal: &Deal, is_bulk: bool, was_stalled: bool) -> Vec<&UploadVolume> {
         let key = if is_bulk { &deal.file_id.0 } else { &deal.account_id.0 };
         let (mut ranked, mut spare_index) = (Vec::new(), 0usize);
@@ -346,7 +364,11 @@ impl Router {
             let is_balanced = is_bulk && deal.size <= MAX_BALANCED_SIZE;
             let ready_ms =
                 is_balanced.then(|| self.get_record(&volume.into()).bulk_limiter.get_sender_ready_ms().max(now_ms));
-            ranked.push(((volume.role == VolumeRole::Skipped, ready_ms, group, hash), volume));
+            let (excess_wait_ms, usage) = self.loads.rank_volume(now_ms, volume.volume_id);
+            let usage = (!was_stalled).then_some(usage);
+            let is_distant = !is_bulk && group > Some(MAX_OVERFLOW_GROUP);
+            let is_skipped = volume.role == VolumeRole::Skipped;
+            ranked.push(((is_skipped, ready_ms, is_distant, excess_wait_ms, group, usage, hash), volume));
         }
         ranked.sort_by_key(|(rank, _)| *rank);
         ranked.into_iter().map(|(_, volume)| volume).collect()

@@ -125,13 +125,50 @@ fn unanswered_requests_are_cancelled_and_at_most_three_run_at_once() {
 }
 
 #[test]
-fn an_account_keeps_to_one_active_volume_up_to_its_rate_limit() {
+fn light_sender_keeps_one_volume_and_a_busy_one_spreads_over_the_active_ones_up_to_their_rate_limit() {
+    let mut fixture = Fixture::with_order(1);
+    let first_index = fixture.run_next_upload(1);
+    for _ in 0..100 {
+        fixture.context.now_ms += 1_000;
+        assert_eq!(fixture.run_next_upload(900 << 10), first_index);
+    }
     let mut fixture = Fixture::with_order(1);
     let mut indices = Vec::from_iter((0..30).map(|_| fixture.run_next_upload(1 << 20)));
-    assert!(indices[..24].iter().all(|&index| index < 4));
-    indices.dedup();
-    assert_eq!(indices.len(), 5);
+    assert!(indices[..24].iter().all(|&index| index < 4) && indices[24..].iter().all(|&index| index >= 4));
+    indices[..16].sort_unstable();
+    assert!(indices[..16].iter().copied().eq((0..16).map(|position| position / 4)));
     assert_eq!(fixture.run_next_upload(5 << 20), 9);
+}
+
+fn report_sealing_wait(fixture: &mut Fixture, index: u8, wait_ms: u64) {
+    let target = Target { operator_id: OperatorId([index; 32]), volume_id: Some(index.into()) };
+    fixture.context.router.record_sealing_wait(fixture.context.now_ms, target, wait_ms);
+}
+
+#[test]
+fn volume_with_a_sealing_wait_is_avoided_until_that_has_passed() {
+    let mut fixture = Fixture::with_order(1);
+    let first_index = fixture.run_next_upload(1);
+    report_sealing_wait(&mut fixture, first_index, 200);
+    assert_eq!(fixture.run_next_upload(1), first_index);
+    report_sealing_wait(&mut fixture, first_index, u64::MAX);
+    assert!(matches!(fixture.run_next_upload(1), index @ 0..4 if index != first_index));
+    (0..4).for_each(|index| report_sealing_wait(&mut fixture, index, u64::MAX));
+    assert!(matches!(fixture.run_next_upload(1), 4..8));
+    fixture.context.now_ms += 3_000;
+    assert_eq!(fixture.run_next_upload(1), first_index);
+}
+
+#[test]
+fn only_recent_reports_of_most_ordinary_volumes_show_an_overload() {
+    let mut fixture = Fixture::with_order(1);
+    let reports = [(0, 2_000), (1, 2_000), (9, 2_000), (2, 100), (3, 100), (4, 900)];
+    let estimates_ms = reports.map(|(index, wait_ms)| {
+        report_sealing_wait(&mut fixture, index, wait_ms);
+        fixture.context.router.estimate_sealing_wait_ms(0)
+    });
+    assert_eq!(estimates_ms, [None, None, None, Some(2_000), Some(100), Some(900)]);
+    assert_eq!(fixture.context.router.estimate_sealing_wait_ms(1_500), None);
 }
 
 /// A repeated index stands for a request for admission and the transfer that follows it.

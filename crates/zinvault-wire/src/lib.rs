@@ -20,6 +20,7 @@ mod submit;
 mod subscription;
 pub mod time;
 mod upload;
+mod upload_group;
 mod withholding;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -34,6 +35,7 @@ pub use status::*;
 pub use submit::*;
 pub use subscription::*;
 pub use upload::*;
+pub use upload_group::*;
 pub use withholding::*;
 
 /// The longest request body that a node decodes.

@@ -49,6 +49,9 @@ pub const DEAL_HEADER: &str = "zinvault-deal";
 pub const VOLUME_HEADER: &str = "zinvault-volume";
 /// The optional request header of a streamed file that holds the encoded [`Resumption`] in hexadecimal.
 pub const RESUMPTION_HEADER: &str = "zinvault-resumption";
+/// The optional header of an [`UploadResponse`] with the longest wait, in milliseconds, that a holder of its volume
+/// expects for the sealing of a new filing. A hint.
+pub const SEALING_WAIT_HEADER: &str = "zinvault-sealing-wait";
 /// A file up to this size is held in memory on its way. A larger one is streamed.
 pub const MAX_BUFFERED_FILE_SIZE: u64 = 4 << 20;
 /// A node ends an upload whose body arrives more slowly than this.

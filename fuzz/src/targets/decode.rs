@@ -62,6 +62,7 @@ pub fn list_cases() -> Vec<Case> {
         reservation: None,
     };
     let early_upload = [vec![1, 0], codec::encode(&SignedDeal { deal, signature: Signature::ZERO })].concat();
+    let upload_group = wire::UploadGroup(vec![(SignedDeal { deal, signature: Signature::ZERO }, vec![0])]);
     let formats = [
         build_borsh_case(engine::list_messages()),
         build_borsh_case(FIXTURE.blocks.iter().map(build_block_record)),
@@ -73,6 +74,7 @@ pub fn list_cases() -> Vec<Case> {
         build_borsh_case::<Vec<IndexEntry>>([]),
         build_borsh_case([zinvault_holder::ingest::HolderCondition::default()]),
         Case::new([early_upload], check_early_upload),
+        Case::new([codec::encode(&upload_group)], |input| wire::UploadGroup::decode(input).is_ok()),
         build_json_case([FIXTURE.trust_founders()]),
         build_json_case([wire::WireError::new(wire::ErrorCode::Busy, "message")]),
         Case::new([FIXTURE.genesis.to_json().into_bytes()], check_genesis),

@@ -302,7 +302,7 @@ impl ReadCache {
         let start_insertion = Box::pin(async {
             let size = u32::try_from(request.digest.size).ok().filter(|size| *size <= self.max_upload_size)?;
             let permit = self.upload_permits.clone().acquire_many_owned(size).await.ok()?;
-            let (cache, digest, content) = (self.clone(), request.digest, request.content.clone());
+            let (cache, digest, content) = (self.clone(), request.digest, request.get_content());
             // A task, since one slow read of the disk can outlast the upload.
             Some(tokio::spawn(async move {
                 cache.insert_content(&digest, &content).await;

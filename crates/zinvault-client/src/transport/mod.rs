@@ -12,12 +12,13 @@ mod node;
 mod pools;
 mod progress;
 mod transfer_hedge;
+mod upload_groups;
 
 pub(crate) use batcher::{Batch, Batcher};
 pub(crate) use directory::{Directory, OperatorUrls, sort_by_latency};
 pub(crate) use downlink::{Downlink, Reservation};
 pub(crate) use hedge::{Hedge, HedgeDelay};
-pub(crate) use node::{CallError, Node};
+pub(crate) use node::{CallError, Node, SealingWait};
 use pools::ConnectionPools;
 pub(crate) use pools::stream_body;
 pub(crate) use transfer_hedge::{TransferHedge, TransferTimers};

@@ -21,6 +21,7 @@ use zinvault_upload::NodeHealth;
 use super::holder_rank::TransferHistory;
 use super::latency::RoundTrip;
 use super::pools::{Body, ConnectionPools, Pool, build_body};
+use super::upload_groups::UploadGroups;
 use super::{clock, progress};
 use crate::wire::{self, ErrorBody, ErrorCode, NodeReport, Request, UploadResponse, WireError};
 
@@ -31,6 +32,9 @@ const BODY_TIMEOUT: Duration = Duration::from_secs(120);
 const URL_CHECK_LIFETIME: Duration = Duration::from_secs(300);
 const EARLY_UPLOAD_PAUSE: Duration = Duration::from_secs(300);
 const MAX_SHORT_RESPONSE_LENGTH: usize = 4096;
+
+/// The [`wire::SEALING_WAIT_HEADER`] of an accepted upload, which earlier releases omit.
+pub(crate) type SealingWait = Option<u64>;
 
 type Response = hyper::Response<Incoming>;
 
@@ -60,6 +64,12 @@ impl CallError {
     /// Creates an [`CallError::Invalid`].
     pub fn from_invalid(cause: impl ToString) -> Self {
         Self::Invalid(cause.to_string())
+    }
+
+    /// Creates a [`CallError::Refused`] whose message is safe to print.
+    pub(super) fn from_refusal(mut error: WireError) -> Self {
+        error.message.retain(|character| !character.is_control());
+        Self::Refused(error)
     }
 
     /// Returns whether other requests should avoid the node too.
@@ -95,6 +105,7 @@ pub(crate) struct Node {
     /// Measured by every call that the node answers without waiting.
     pub round_trip: RoundTrip,
     pub(super) transfers: TransferHistory,
+    pub upload_groups: UploadGroups,
     /// Selects the pool for calls other than uploads.
     pub(super) is_preferred: AtomicBool,
     pools: Arc<ConnectionPools>,
@@ -118,6 +129,7 @@ impl Node {
             random_rank: rand::random(),
             round_trip: RoundTrip::default(),
             transfers: TransferHistory::default(),
+            upload_groups: UploadGroups::default(),
             is_preferred: AtomicBool::new(false),
             pools: pools.clone(),
             proxy: pools.find_proxy(url),
@@ -206,7 +218,7 @@ impl Node {
         volume_id: Option<VolumeId>,
         resumption: Option<wire::Resumption>,
         body: Body,
-    ) -> Result<UploadResponse, CallError> {
+    ) -> Result<SealingWait, CallError> {
         let request = self
             .build_request(Method::POST, wire::UPLOAD_PATH)
             .header(wire::DEAL_HEADER, wire::encode_deal_header(deal))
@@ -223,7 +235,7 @@ impl Node {
         volume_id: Option<VolumeId>,
         resumption: wire::Resumption,
         catalog_entry: Option<bytes::Bytes>,
-    ) -> Result<UploadResponse, CallError> {
+    ) -> Result<SealingWait, CallError> {
         let request = self
             .build_request(Method::POST, wire::PARALLEL_UPLOAD_PATH)
             .header(wire::DEAL_HEADER, wire::encode_deal_header(deal))
@@ -234,8 +246,9 @@ impl Node {
     /// Sends `body`, which has segments of the upload that `upload` names, on a connection of its own.
     pub async fn send_segments(&self, upload: &wire::UploadOffsetRequest, body: Body) -> Result<(), CallError> {
         let request = self.build_request(Method::POST, wire::UPLOAD_SEGMENTS_PATH);
-        self.send_upload_request(request.header(wire::UPLOAD_HEADER, wire::encode_upload_header(upload)), None, body)
-            .await
+        let request = request.header(wire::UPLOAD_HEADER, wire::encode_upload_header(upload));
+        let (body, _) = self.call_upload_route(request, None, body, 1).await?;
+        codec::decode(&body, body.len()).map_err(CallError::from_invalid)
     }
 
     /// Like [`Node::send_upload`], for a `body` that has the deal at `deal_offset`.
@@ -244,7 +257,7 @@ impl Node {
         volume_id: Option<VolumeId>,
         deal_offset: usize,
         body: Body,
-    ) -> Result<UploadResponse, CallError> {
+    ) -> Result<SealingWait, CallError> {
         let request = self.build_request(Method::POST, wire::EARLY_UPLOAD_PATH);
         self.send_upload_request(request.header(wire::DEAL_OFFSET_HEADER, deal_offset), volume_id, body).await
     }
@@ -259,16 +272,47 @@ impl Node {
         *self.early_upload_resume_time.lock() = Some(Instant::now() + EARLY_UPLOAD_PAUSE);
     }
 
-    async fn send_upload_request<T: BorshDeserialize>(
+    /// Sends `group`, and returns the error of each of its uploads that was refused.
+    pub(super) async fn send_upload_group(
+        &self,
+        volume_id: Option<VolumeId>,
+        group: wire::UploadGroup,
+    ) -> Result<(Vec<Option<WireError>>, SealingWait), CallError> {
+        let (body, upload_count) = (build_body(codec::encode(&group)), group.0.len());
+        drop(group);
+        let request = self.build_request(Method::POST, wire::UPLOAD_GROUP_PATH);
+        let (body, wait) = self.call_upload_route(request, volume_id, body, upload_count).await?;
+        let errors: Vec<_> = serde_json::from_slice(&body).map_err(CallError::from_invalid)?;
+        if errors.len() != upload_count {
+            return Err(CallError::Invalid(format!("it has {} results, expected {upload_count}", errors.len())));
+        }
+        Ok((errors, wait))
+    }
+
+    async fn send_upload_request(
         &self,
         request: Builder,
         volume_id: Option<VolumeId>,
         body: Body,
-    ) -> Result<T, CallError> {
+    ) -> Result<SealingWait, CallError> {
+        let (body, wait) = self.call_upload_route(request, volume_id, body, 1).await?;
+        codec::decode::<UploadResponse>(&body, body.len()).map_err(CallError::from_invalid)?;
+        self.upload_groups.is_supported.store(wait.is_some(), Ordering::Relaxed);
+        Ok(wait)
+    }
+
+    async fn call_upload_route(
+        &self,
+        request: Builder,
+        volume_id: Option<VolumeId>,
+        body: Body,
+        upload_count: usize,
+    ) -> Result<(Vec<u8>, SealingWait), CallError> {
         let _permit = self.pools.uploads.permits.acquire().await;
         let request = volume_id.into_iter().fold(request, |request, id| request.header(wire::VOLUME_HEADER, id));
-        decode_response(self.send_http_request(&self.pools.uploads, request, body).await?, MAX_SHORT_RESPONSE_LENGTH)
-            .await
+        let response = self.send_http_request(&self.pools.uploads, request, body).await?;
+        let wait = response.headers().get(wire::SEALING_WAIT_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
+        Ok((read_response(response, upload_count * MAX_SHORT_RESPONSE_LENGTH).await?, wait))
     }
 
     fn build_request(&self, method: Method, path: &str) -> Builder {
@@ -355,10 +399,9 @@ async fn read_response(response: Response, max_length: usize) -> Result<Vec<u8>,
         return Ok(body);
     }
     Err(match serde_json::from_slice::<ErrorBody>(&body) {
-        Ok(ErrorBody { mut error }) => {
+        Ok(ErrorBody { error }) => {
             // The message reaches terminals and logs.
-            error.message.retain(|character| !character.is_control());
-            CallError::Refused(error)
+            CallError::from_refusal(error)
         }
         Err(_) => CallError::Invalid(format!("HTTP status {status} without an error body")),
     })

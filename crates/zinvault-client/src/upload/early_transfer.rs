@@ -14,8 +14,8 @@ use zinvault_upload::{DeliveryMark, Target, TransferError, TransferFailure};
 
 use super::UploadRequest;
 use super::transfer::convert_call_error;
-use crate::transport::{CallError, Node, stream_body};
-use crate::wire::{ErrorCode, UploadResponse};
+use crate::transport::{CallError, Node, SealingWait, stream_body};
+use crate::wire::ErrorCode;
 
 /// A request whose body lacks only the signed deal.
 pub(super) struct EarlyTransfer {
@@ -25,7 +25,7 @@ pub(super) struct EarlyTransfer {
     pub bytes: Bytes,
     node: Arc<Node>,
     deal_sender: oneshot::Sender<Bytes>,
-    task: AbortOnDropHandle<Result<UploadResponse, CallError>>,
+    task: AbortOnDropHandle<Result<SealingWait, CallError>>,
 }
 
 impl EarlyTransfer {
@@ -50,11 +50,11 @@ impl EarlyTransfer {
     pub async fn finish(
         self,
         deal: &SignedDeal,
-        send_again: impl Future<Output = Result<(), TransferFailure>>,
-    ) -> Result<(), TransferFailure> {
+        send_again: impl Future<Output = Result<SealingWait, TransferFailure>>,
+    ) -> Result<SealingWait, TransferFailure> {
         let is_deal_sent = !self.task.is_finished() && self.deal_sender.send(codec::encode(deal).into()).is_ok();
         match self.task.await {
-            Ok(Ok(_)) if is_deal_sent => return Ok(()),
+            Ok(Ok(wait)) if is_deal_sent => return Ok(wait),
             Ok(Err(CallError::Refused(refusal))) if is_deal_sent && refusal.code != ErrorCode::NotFound => {
                 return Err(convert_call_error(&self.node, CallError::Refused(refusal)));
             }

@@ -16,7 +16,7 @@ mod table;
 mod tracker;
 mod transfer;
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::future::OptionFuture;
@@ -62,6 +62,8 @@ pub struct UploadRequest {
     pub account: Arc<AccountKey>,
     pub digest: FileDigest,
     pub content: Content,
+    /// A copy of `content` in memory, which spares reading it for as long as the caller keeps that copy.
+    pub buffer: Weak<bytes::Bytes>,
     /// An encrypted catalog entry, which is stored with the file unless the account has stored that before.
     pub catalog_entry: Option<bytes::Bytes>,
     /// Set for a deal of a group whose whole price the caller has reserved with [`Client::reserve_credits`].
@@ -86,6 +88,7 @@ impl UploadRequest {
             account,
             digest,
             content,
+            buffer: Weak::new(),
             catalog_entry: None,
             reservation: None,
             min_sequence: 0,
@@ -95,6 +98,10 @@ impl UploadRequest {
             early_lookup: None,
             observer: None,
         }
+    }
+
+    pub(crate) fn get_content(&self) -> Content {
+        self.buffer.upgrade().map_or_else(|| self.content.clone(), |bytes| Content::Memory((*bytes).clone()))
     }
 
     fn compute_price(&self, network: &crate::Network) -> zinvault_ledger::ids::Credits {
@@ -114,6 +121,12 @@ impl UploadRequest {
 }
 
 impl Client {
+    /// Estimates how long a small file waits for the sealers, from the acknowledgements of the last moments.
+    pub fn estimate_sealing_wait(&self) -> Option<Duration> {
+        let context = self.sender.lock_context();
+        context.router.estimate_sealing_wait_ms(context.now_ms).map(Duration::from_millis)
+    }
+
     /// Stores a file and waits for its verified receipt, without listing it in the account's catalog.
     ///
     /// Temporary failures are retried without limit. Dropping the future is safe: a later call finds the deal.

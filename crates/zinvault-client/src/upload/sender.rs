@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::FutureExt;
 use futures::future::{AbortHandle, abortable};
 use futures::stream::{FuturesUnordered, StreamExt};
+use futures::{FutureExt, TryFutureExt};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{oneshot, watch};
 use tokio::time::Instant;
@@ -180,7 +180,7 @@ impl Sender {
         let body_length = request.digest.size + request.catalog_entry.as_ref().map_or(0, |entry| entry.len() as u64);
         let target = upload.find_early_target(&self.lock_context()).filter(|_| body_length <= MAX_DEAL_OFFSET)?;
         let node = self.light_client.directory.find_operators([&target.operator_id]).pop();
-        let node = node.filter(|node| node.accepts_early_uploads())?;
+        let node = node.filter(|node| node.accepts_early_uploads() && !node.upload_groups.should_group(body_length))?;
         let permit = self.acquire_permit(upload).now_or_never().filter(|permit| permit.slot.is_light())?;
         let bytes = read_buffered_file(request).await.ok()?;
         let start_mark = self.context.lock().window.mark_delivery(clock::read_ms());
@@ -241,9 +241,14 @@ impl Sender {
                 | PassAction::StartTransfer(target)
                 | PassAction::CancelRequest(target)) = action;
                 let node = self.light_client.directory.find_operators([&target.operator_id]).pop();
+                if let (PassAction::StartTransfer(_), Some(node)) = (action, &node) {
+                    node.upload_groups.record_upload(deal.deal.body_length());
+                }
                 let transfer = Transfer::new(node, target.volume_id);
                 let call = match action {
-                    PassAction::RequestAdmission(_) => transfer.clone().request_admission(&deal).boxed(),
+                    PassAction::RequestAdmission(_) => {
+                        transfer.clone().request_admission(&deal).map_ok(|()| None).boxed()
+                    }
                     PassAction::StartTransfer(_) => {
                         let send = transfer.clone().send_deal(&deal, request, bytes.clone(), &self.connection_budget);
                         match early_transfer.take().filter(|early| early.target == target) {
@@ -285,14 +290,18 @@ impl Sender {
             let sent_lengths = transfers.values().map(|(transfer, _)| transfer.get_sent_length());
             observer.zip(sent_lengths.max()).into_iter().for_each(|(it, length)| it.report_sent_length(length));
             if let Some((target, result)) = completion {
-                pass.handle_result(&mut self.lock_context(), &target, result);
+                let context = &mut *self.lock_context();
+                if let Ok(Some(wait_ms)) = result {
+                    context.router.record_sealing_wait(context.now_ms, target, wait_ms);
+                }
+                pass.handle_result(context, &target, result.map(drop));
             }
         }
     }
 }
 
 async fn read_buffered_file(request: &UploadRequest) -> Result<Bytes, UploadError> {
-    let bytes = request.content.read_range(0, request.digest.size as usize).await;
+    let bytes = request.get_content().read_range(0, request.digest.size as usize).await;
     let bytes = bytes.map_err(|error| convert_read_error(&error))?;
     check_file_id(request.digest.file_id, blake3::hash(&bytes)).map(|()| bytes)
 }

@@ -13,7 +13,7 @@ use zinvault_upload::{TransferError, TransferFailure, UploadError};
 
 use super::parallel_transfer::{self, ConnectionBudget};
 use super::{Content, UploadRequest};
-use crate::transport::{CallError, Node, stream_body};
+use crate::transport::{CallError, Node, SealingWait, stream_body};
 use crate::wire::{AdmissionRequest, ErrorCode, Resumption, UploadOffsetRequest, WireError};
 
 pub(super) const STREAM_CHUNK_LENGTH: u64 = 256 << 10;
@@ -92,14 +92,19 @@ impl Transfer {
         request: &UploadRequest,
         bytes: Option<Bytes>,
         budget: &ConnectionBudget,
-    ) -> Result<(), TransferFailure> {
+    ) -> Result<SealingWait, TransferFailure> {
         let node = self.get_node()?;
         let result = match bytes {
             Some(bytes) => {
                 self.sent_length.store(bytes.len() as u64, Ordering::Relaxed);
-                self.send_body(node, deal, request, None, futures::stream::iter([Ok(bytes)])).await
+                if node.upload_groups.should_group(deal.deal.body_length()) {
+                    let body = [request.catalog_entry.as_deref().unwrap_or_default(), &bytes].concat();
+                    node.send_in_group(*deal, self.volume_id, body).await
+                } else {
+                    self.send_body(node, deal, request, None, futures::stream::iter([Ok(bytes)])).await
+                }
             }
-            None => self.stream_file(node, deal, request, budget).await,
+            None => self.stream_file(node, deal, request, budget).await.map(|()| None),
         };
         result.map_err(|error| self.convert_error(node, error))
     }
@@ -111,9 +116,9 @@ impl Transfer {
         request: &UploadRequest,
         resumption: Option<Resumption>,
         file: impl Stream<Item = std::io::Result<Bytes>> + Send + 'static,
-    ) -> Result<(), CallError> {
+    ) -> Result<SealingWait, CallError> {
         let body = stream_body(futures::stream::iter(request.catalog_entry.clone().map(Ok)).chain(file));
-        node.send_upload(deal, self.volume_id, resumption, body).await.map(drop)
+        node.send_upload(deal, self.volume_id, resumption, body).await
     }
 
     /// Continues after each interruption, for as long as the operator has more of the file than at the previous one.
@@ -142,7 +147,7 @@ impl Transfer {
                 }
                 None => {
                     let file = self.clone().stream_content(request.content.clone(), deal.deal, offset);
-                    self.send_body(node, deal, request, Some(resumption), file).await
+                    self.send_body(node, deal, request, Some(resumption), file).await.map(drop)
                 }
             };
             let error = match result {
@@ -164,10 +169,10 @@ impl Transfer {
         }
     }
 
-    fn get_node(&self) -> Result<&Node, TransferFailure> {
+    fn get_node(&self) -> Result<&Arc<Node>, TransferFailure> {
         let description = "an entry holder is not in the directory";
         self.node
-            .as_deref()
+            .as_ref()
             .ok_or_else(|| TransferFailure { error: TransferError::NotSent, description: description.into() })
     }
 

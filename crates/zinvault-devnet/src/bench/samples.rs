@@ -77,6 +77,8 @@ pub struct HostSamples {
     pub upload_count: u64,
     pub refusal_count: u64,
     pub migration_refusal_count: u64,
+    /// The account of each filing that was still refused after its last retry.
+    pub abandoned_client_indices: Vec<usize>,
     pub violations: Violations,
     /// The filings.
     pub uploads: Vec<UploadSample>,
@@ -115,6 +117,7 @@ impl HostSamples {
             client_delay_ms: run.cluster.client_delay_ms,
             upload_count: statistics.upload_count,
             refusal_count: statistics.refusal_count,
+            abandoned_client_indices: statistics.abandoned_client_indices.clone(),
             violations: statistics.violations.clone(),
             uploads: statistics.saved_files.iter().map(UploadSample::from).collect(),
             migration_refusal_count: statistics.migration_refusal_count,

@@ -137,6 +137,8 @@ pub struct Statistics {
     pub read_error_count: u64,
     pub violations: Violations,
     pub read_latency: Latencies,
+    /// The account of each filing that was still refused after its last retry.
+    pub abandoned_client_indices: Vec<usize>,
     pub refusal_latency: Latencies,
     /// From the scheduled send of an upload until the generator has a connection for it.
     pub send_delay: Latencies,

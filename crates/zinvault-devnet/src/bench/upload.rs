@@ -56,7 +56,9 @@ async fn upload_and_verify(run: &Arc<Run>, upload: PlannedUpload, class: UploadC
     // Boxing frees the state of the request while the task waits for its receipt.
     let result = timeout_at(deadline, Box::pin(send_with_retries(run, upload, class))).await;
     let Some(accepted) = result.context("an upload was not accepted before the timeout")?? else {
-        run.statistics.lock().abandoned_count += 1;
+        let mut statistics = run.statistics.lock();
+        statistics.abandoned_count += 1;
+        statistics.abandoned_client_indices.extend((class == UploadClass::Filing).then_some(upload.client_index));
         return Ok(());
     };
     let accept_offset = run.start_time.elapsed();

@@ -27,7 +27,7 @@ const MAX_SINGLE_GROUPS: u32 = 8;
 /// An upload to append, with the channel that reports it durable.
 pub(super) struct Append {
     pub header: UploadHeader,
-    pub bytes: Vec<u8>,
+    pub bytes: bytes::Bytes,
     pub result_sender: oneshot::Sender<io::Result<SpoolRecord>>,
 }
 
@@ -87,9 +87,11 @@ impl Log {
     }
 
     /// Appends `uploads`, and returns once they are durable.
-    pub fn append_group(&self, uploads: Vec<(UploadHeader, Vec<u8>)>) -> io::Result<Vec<SpoolRecord>> {
-        let new_records = (uploads.iter())
-            .map(|(header, content)| NewRecord { payload: codec::encode(&Entry::Upload(header.clone())), content });
+    pub fn append_group(&self, uploads: Vec<(UploadHeader, impl AsRef<[u8]>)>) -> io::Result<Vec<SpoolRecord>> {
+        let new_records = (uploads.iter()).map(|(header, content)| NewRecord {
+            payload: codec::encode(&Entry::Upload(header.clone())),
+            content: content.as_ref(),
+        });
         let records = self.file.append_records(new_records, File::sync_data)?;
         // Without this entry, the next start hashes the group's bytes.
         let _ = self.file.append_entry(&Entry::Synced);

@@ -102,9 +102,9 @@ impl Spool {
     }
 
     /// Stores a small upload, and returns once it is durable.
-    pub async fn append(&self, header: UploadHeader, bytes: Vec<u8>) -> io::Result<SpoolRecord> {
+    pub async fn append(&self, header: UploadHeader, bytes: impl Into<bytes::Bytes>) -> io::Result<SpoolRecord> {
         let (result_sender, result_receiver) = oneshot::channel();
-        let _ = self.append_sender.send(log::Append { header, bytes, result_sender });
+        let _ = self.append_sender.send(log::Append { header, bytes: bytes.into(), result_sender });
         result_receiver.await.map_err(io::Error::other)?
     }
 

@@ -2,6 +2,7 @@
 
 mod bundle;
 mod charge;
+mod flow_shares;
 mod listing;
 mod names;
 mod registry;
@@ -29,6 +30,7 @@ use zinvault_ledger::ids::{AccountId, FileId};
 use bundle::BundleReceipts;
 pub(crate) use bundle::ReceivedBundle;
 use charge::Charge;
+use flow_shares::LoadSample;
 pub(crate) use listing::{Commitment, Listing, ListingReceiver, build_write};
 use names::{ListedNames, PendingName, PendingNames};
 pub(crate) use names::{NameId, build_concurrent_write_error, build_name_taken_error};
@@ -262,6 +264,8 @@ impl Uploads {
     /// Reserves room for an upload of `size` bytes, before any of them is read.
     pub fn admit_upload(&self, account_id: AccountId, flow_id: FlowId, size: u64) -> Result<Admission, WireError> {
         self.send_queue.record_finalized_height(self.client.get_finalized_height());
+        let (sealing_wait, pending_count) = (self.client.estimate_sealing_wait(), self.pending_quota.get_usage());
+        self.send_queue.check_share(account_id, flow_id, LoadSample { sealing_wait, pending_count })?;
         Ok(Admission {
             unsent_slot: self.send_queue.try_reserve(account_id, flow_id)?,
             pending_slot: self.pending_quota.try_reserve(account_id, 1)?,
@@ -324,7 +328,9 @@ impl Uploads {
             let attributes = UploadAttributes { metadata, ..UploadAttributes::default() };
             let header = UploadHeader { account_id, digest, attributes };
             let record = match body {
-                ReceivedBody::Memory(bytes) => uploads.spool.append(header, bytes).await.map_err(to_disk_error),
+                ReceivedBody::Memory(bytes) => {
+                    uploads.spool.append(header, admission.unsent_slot.share_bytes(bytes)).await.map_err(to_disk_error)
+                }
                 ReceivedBody::File(writer) => run_blocking(move || writer.commit(header)).await,
             };
             drop(buffer_bytes);
@@ -348,11 +354,12 @@ impl Uploads {
         let (file_id, mut registry) = (record.digest.file_id, self.registry.lock());
         // If the running upload failed while this one was being spooled, its marker applies to both.
         let has_marker = self.failure_keys.lock().contains(&(file_id, account.id));
+        let is_cached = !admission.unsent_slot.is_bulk_work(record.digest.size);
         let earlier_upload = registry.find_upload(&file_id, &account.id);
         let (upload, request) = match earlier_upload.filter(|it| has_marker || it.is_live(get_current_time_ms())) {
             Some(upload) => (upload, None),
             None => {
-                let flow_id = admission.unsent_slot.flow_id;
+                let (flow_id, buffer) = (admission.unsent_slot.flow_id, admission.unsent_slot.get_buffer());
                 let upload = Upload::new(
                     file_id,
                     account.id,
@@ -373,6 +380,7 @@ impl Uploads {
                     // An earlier release may have spooled the content without a scan.
                     is_scanned: !is_resumed,
                     flow_id,
+                    buffer,
                     early_lookup: admission.early_lookup,
                     observer: Some(upload.clone()),
                     ..UploadRequest::new(account, record.digest, record.to_content())
@@ -386,6 +394,7 @@ impl Uploads {
             upload: upload.clone(),
             _pending_name,
             request,
+            is_cached,
             listing,
             name,
             record,
@@ -400,15 +409,17 @@ impl Uploads {
     async fn run_upload(self: Arc<Self>, mut task: Box<UploadTask>) {
         let settlement;
         if let Some(request) = &task.request {
-            let result = self
-                .read_cache
-                .cache_upload(
-                    request,
-                    task.record.hold_content(),
-                    pin!(task.listing.upload_file(&self.client, request)),
-                )
-                .await
-                .map_err(WireError::from);
+            let start_time = std::time::Instant::now();
+            let result = {
+                let upload = pin!(task.listing.upload_file(&self.client, request));
+                if task.is_cached {
+                    self.read_cache.cache_upload(request, task.record.hold_content(), upload).await
+                } else {
+                    upload.await
+                }
+            };
+            let result =
+                result.inspect(|_| self.send_queue.record_receipt(start_time.elapsed())).map_err(WireError::from);
             let charge = task.listing.take_charge(&self.client, result.as_ref().ok(), Some(request));
             match &result {
                 Ok(receipt) => {
@@ -487,6 +498,7 @@ struct UploadTask {
     upload: Arc<Upload>,
     /// `None` if another task sends the same bytes.
     request: Option<UploadRequest>,
+    is_cached: bool,
     listing: Listing,
     name: Option<PendingName>,
     /// See [`Upload::pending_names`].

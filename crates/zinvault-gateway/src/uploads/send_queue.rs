@@ -6,18 +6,20 @@
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use axum::http::{HeaderMap, header};
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use zinvault_client::config::GatewayLimits;
 use zinvault_client::wire::{RetryScope, WireError};
-use zinvault_client::{BACKGROUND_FLOW_ID, FlowId};
+use zinvault_client::{BACKGROUND_FLOW_ID, DecayedCount, FlowId};
 use zinvault_ledger::codec::hash_value;
 use zinvault_ledger::ids::{AccountId, Height};
 
+use super::flow_shares::{FlowShares, LoadSample};
 use crate::admission::{Quota, Reservation};
 
 /// A backlog of fewer uploads causes no refusal for its waiting time.
@@ -33,6 +35,12 @@ const DELIVERY_TIMEOUT: Duration = Duration::from_secs(15);
 /// In an overload, a flow's uploads yield to those of the others from this fraction of the longest permitted wait on.
 const BACKGROUND_WAIT_FRACTION: f64 = 0.25;
 
+/// Unsent files of up to the first size stay in memory, up to the second in all. Others are read from the spool.
+const MAX_BUFFERED_SIZE: usize = 256 << 10;
+const MAX_BUFFER_BYTES: u64 = 64 << 20;
+/// A flow is bulk work if its unsent uploads would have this many bytes at the size of its next one.
+const MIN_BULK_BYTES: u64 = 64 << 20;
+
 /// Computes the flow of a request with `headers` for the catalog path `path`.
 pub(crate) fn compute_flow_id(headers: &HeaderMap, path: &[u8]) -> FlowId {
     let directory = path.iter().position(|&byte| byte == b'/').map(|length| &path[..length]);
@@ -43,32 +51,28 @@ pub(crate) fn compute_flow_id(headers: &HeaderMap, path: &[u8]) -> FlowId {
 struct Backlog {
     spooled_count: u64,
     start_time: Instant,
-    /// The uploads delivered since then, each decayed by its age at the last delivery, and that time.
-    deliveries: Option<(f64, Instant)>,
+    /// The uploads delivered since then.
+    deliveries: DecayedCount,
 }
 
 impl Default for Backlog {
     fn default() -> Self {
-        Self { spooled_count: 0, start_time: Instant::now(), deliveries: None }
+        Self { spooled_count: 0, start_time: Instant::now(), deliveries: DecayedCount::default() }
     }
-}
-
-fn compute_decay(start_time: Instant) -> f64 {
-    (-start_time.elapsed().div_duration_f64(RATE_PERIOD)).exp()
 }
 
 impl Backlog {
     fn record_delivery(&mut self) {
-        let earlier_count = self.deliveries.map_or(0.0, |(count, time)| count * compute_decay(time));
-        self.deliveries = Some((earlier_count + 1.0, Instant::now()));
+        self.deliveries.add_event(RATE_PERIOD);
     }
 
     /// Estimates the uploads that leave in a second, if the backlog is long and has been measured. It counts files,
     /// because one large file has a lane of its own and delays no small ones.
     fn estimate_rate(&self) -> Option<f64> {
         let is_measured = self.spooled_count >= MIN_BACKLOG_COUNT && self.start_time.elapsed() >= RATE_PERIOD;
-        let (count, time) = self.deliveries.filter(|_| is_measured)?;
-        Some(count * compute_decay(time) / (RATE_PERIOD.as_secs_f64() * (1.0 - compute_decay(self.start_time))))
+        let count = Some(self.deliveries.get_count(RATE_PERIOD)).filter(|count| is_measured && *count > 0.0)?;
+        let weight = 1.0 - (-self.start_time.elapsed().div_duration_f64(RATE_PERIOD)).exp();
+        Some(count / (RATE_PERIOD.as_secs_f64() * weight))
     }
 }
 
@@ -90,12 +94,15 @@ struct Flows {
 }
 
 impl Flows {
+    fn has_recent_block(&self) -> bool {
+        self.final_block.is_some_and(|(_, time)| time.elapsed() < PAUSE_TIMEOUT)
+    }
+
     /// Estimates the seconds that a further upload of `flow` would wait, if its own backlog or the whole one
     /// needs over `min_wait_s`.
     fn estimate_wait_s(&self, flow: &Flow, min_wait_s: f64) -> Option<f64> {
         let own_count = flow.backlog.spooled_count;
-        let has_recent_block = self.final_block.is_some_and(|(_, time)| time.elapsed() < PAUSE_TIMEOUT);
-        let timeout = if has_recent_block { DELIVERY_TIMEOUT } else { PAUSE_TIMEOUT };
+        let timeout = if self.has_recent_block() { DELIVERY_TIMEOUT } else { PAUSE_TIMEOUT };
         self.delivery_time.filter(|time| own_count > 0 && time.elapsed() < timeout)?;
         let own_wait_s =
             flow.backlog.estimate_rate().map(|rate| own_count as f64 / rate).filter(|&wait_s| wait_s > min_wait_s);
@@ -114,6 +121,8 @@ pub(crate) struct SendQueue {
     pub quota: Arc<Quota>,
     max_wait: Duration,
     flows: Mutex<Flows>,
+    shares: Mutex<FlowShares>,
+    buffer_quota: Arc<Quota>,
 }
 
 /// One upload's entry, which is removed on drop.
@@ -124,13 +133,33 @@ pub(crate) struct QueueSlot {
     /// The flow in the client's window.
     pub flow_id: FlowId,
     is_spooled: bool,
+    buffer: Option<(Arc<Bytes>, Reservation)>,
     _reservation: Reservation,
 }
 
 impl SendQueue {
     pub fn new(limits: &GatewayLimits) -> Arc<Self> {
         let quota = Quota::new("send queue slots", limits.max_unsent_uploads as u64);
-        Arc::new(Self { quota, max_wait: Duration::from_millis(limits.max_send_wait_ms), flows: Mutex::default() })
+        Arc::new(Self {
+            quota,
+            max_wait: Duration::from_millis(limits.max_send_wait_ms),
+            flows: Mutex::default(),
+            shares: Mutex::default(),
+            buffer_quota: Quota::new("buffered bytes", MAX_BUFFER_BYTES),
+        })
+    }
+
+    /// Refuses an upload of a flow that has had its share of overloaded sealers, unless the network is paused.
+    pub fn check_share(&self, account_id: AccountId, flow_id: FlowId, load: LoadSample) -> Result<(), WireError> {
+        let delay = self.shares.lock().find_delay((account_id, flow_id), load);
+        let Some(delay) = delay.filter(|_| self.flows.lock().has_recent_block()) else { return Ok(()) };
+        let message = "the network's sealers are overloaded, and this program and directory have had their share";
+        Err(WireError::new_busy(RetryScope::Account, delay.as_millis() as u64, message))
+    }
+
+    /// Notes that an upload has got its receipt after `latency`.
+    pub fn record_receipt(&self, latency: Duration) {
+        self.shares.lock().add_receipt(latency);
     }
 
     /// Adds an upload, or refuses it with the time after which its flow has room.
@@ -160,6 +189,7 @@ impl SendQueue {
         let share_id =
             if is_light_beside_backlog { AccountId(hash_value("light-flows", &account_id).0) } else { account_id };
         let mut slot = self.add_slot(account_id, flow_id, self.quota.try_reserve(share_id, 1)?);
+        self.shares.lock().add_upload((account_id, flow_id));
         if wait_s > Some(background_wait_s) {
             slot.flow_id = BACKGROUND_FLOW_ID;
         }
@@ -180,11 +210,40 @@ impl SendQueue {
     fn add_slot(self: &Arc<Self>, account_id: AccountId, flow_id: FlowId, reservation: Reservation) -> QueueSlot {
         self.flows.lock().by_account.entry(account_id).or_default().entry(flow_id).or_default().upload_count += 1;
         let queue = self.clone();
-        QueueSlot { queue, account_id, own_flow_id: flow_id, flow_id, is_spooled: false, _reservation: reservation }
+        QueueSlot {
+            queue,
+            account_id,
+            own_flow_id: flow_id,
+            flow_id,
+            is_spooled: false,
+            buffer: None,
+            _reservation: reservation,
+        }
     }
 }
 
 impl QueueSlot {
+    /// Shares the upload's `bytes` with the caller, and keeps them until the delivery if they are few and there is room.
+    pub fn share_bytes(&mut self, bytes: Vec<u8>) -> Bytes {
+        let capacity = Some(bytes.capacity()).filter(|capacity| *capacity <= MAX_BUFFERED_SIZE);
+        let reservation = capacity.and_then(|it| self.queue.buffer_quota.try_reserve(self.account_id, it as u64).ok());
+        let bytes = Bytes::from(bytes);
+        self.buffer = reservation.map(|reservation| (Arc::new(bytes.clone()), reservation));
+        bytes
+    }
+
+    /// Returns the value for [`zinvault_client::UploadRequest::buffer`].
+    pub fn get_buffer(&self) -> Weak<Bytes> {
+        self.buffer.as_ref().map(|(bytes, _)| Arc::downgrade(bytes)).unwrap_or_default()
+    }
+
+    /// Returns whether the flow has a long backlog beside this upload of `size` bytes. Nobody reads such files soon.
+    pub fn is_bulk_work(&self, size: u64) -> bool {
+        let mut other_count = 0;
+        self.update_flow(|flow, _| other_count = flow.upload_count - 1);
+        other_count >= MIN_BACKLOG_COUNT || other_count.saturating_mul(size) >= MIN_BULK_BYTES
+    }
+
     /// Notes that the upload is in the spool. Until then its own client is the cause of its wait.
     pub fn mark_spooled(&mut self) {
         if !std::mem::replace(&mut self.is_spooled, true) {
@@ -296,6 +355,22 @@ mod tests {
         let filings = Vec::from_iter((FILING..).map_while(|flow_id| add_upload(&queue, flow_id).ok()));
         assert_eq!((migration.len(), filings.len()), (100, 50));
         assert!(queue.try_reserve(AccountId([1; 32]), MIGRATION).is_ok());
+    }
+
+    #[tokio::test]
+    async fn small_files_stay_in_bounded_memory_until_their_delivery() {
+        let queue = SendQueue::new(&GatewayLimits::default());
+        let add_file = |size| {
+            let mut slot = add_upload(&queue, MIGRATION).unwrap();
+            assert_eq!(slot.share_bytes(vec![0; size]).len(), size);
+            (slot.get_buffer(), slot)
+        };
+        assert!(add_file(MAX_BUFFERED_SIZE + 1).0.upgrade().is_none() && !add_file(1).1.is_bulk_work(u64::MAX));
+        let (buffers, slots): (Vec<_>, Vec<_>) = (0..1_000).map(|_| add_file(MAX_BUFFERED_SIZE)).unzip();
+        let count_bytes = || buffers.iter().filter_map(Weak::upgrade).map(|bytes| bytes.len() as u64).sum::<u64>();
+        assert!(count_bytes() == MAX_BUFFER_BYTES / 2 && add_file(1).1.is_bulk_work(1));
+        slots.into_iter().for_each(QueueSlot::mark_delivered);
+        assert_eq!((count_bytes(), queue.buffer_quota.get_usage()), (0, 0));
     }
 
     #[test]

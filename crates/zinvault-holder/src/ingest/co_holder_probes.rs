@@ -92,6 +92,10 @@ impl CoHolderProbes {
         self.can_avoid_slow_holders && self.lagging_volumes.is_avoided(context, volume_id)
     }
 
+    pub fn get_sealing_wait_ms(&self, operator_id: &OperatorId) -> u64 {
+        self.peers.get(operator_id).map_or(0, |peer| peer.sealing_wait_ms)
+    }
+
     pub fn is_silent(&self, context: &Context, operator_id: &OperatorId) -> bool {
         self.peers.get(operator_id).is_some_and(|peer| peer.is_silent(context))
     }

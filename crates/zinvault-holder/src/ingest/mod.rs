@@ -201,6 +201,18 @@ impl Ingest<'_> {
         HolderCondition::measure(self.context)
     }
 
+    /// Notes how long a new filing would wait for this operator's sealing threads.
+    pub fn set_sealing_wait(&mut self, wait_ms: u64) {
+        self.context.sealing_wait_ms = wait_ms;
+    }
+
+    /// Returns the longest such wait among the holders of `volume_id`, as far as this operator probes them.
+    pub fn estimate_sealing_wait_ms(&self, volume_id: VolumeId) -> u64 {
+        let holder_ids = self.context.tip().get_volume(volume_id).into_iter().flat_map(Volume::holder_ids);
+        let waits_ms = holder_ids.map(|id| self.state.co_holders.probes.get_sealing_wait_ms(&id));
+        waits_ms.fold(self.context.sealing_wait_ms, u64::max)
+    }
+
     /// Ends one reservation of `deal_id`. The capacity stays reserved if the holder has acknowledged the deal.
     pub fn release_reservation(&mut self, deal_id: &DealId) {
         self.state.reservations.table.finish_transfer(deal_id);

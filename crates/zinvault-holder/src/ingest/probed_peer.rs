@@ -30,13 +30,20 @@ pub struct HolderCondition {
     pub sync_ms: u32,
     /// How long inputs wait for its engine.
     pub queue_delay_ms: u32,
+    /// How long a new filing would wait for its sealing threads.
+    pub sealing_wait_ms: u32,
 }
 
 impl HolderCondition {
     pub(super) fn measure(context: &Context) -> Self {
         let clamp = |duration_ms: u64| duration_ms.try_into().unwrap_or(u32::MAX);
         let (sync_ms, queue_delay_ms) = (clamp(context.sync_ms), clamp(context.view.queue_delay_ms));
-        Self { tip_height: context.tip().height(), sync_ms, queue_delay_ms }
+        Self {
+            tip_height: context.tip().height(),
+            sync_ms,
+            queue_delay_ms,
+            sealing_wait_ms: clamp(context.sealing_wait_ms),
+        }
     }
 
     pub(super) fn get_delay_ms(&self) -> u64 {
@@ -74,6 +81,7 @@ pub(super) struct ProbedPeer {
     /// From the last answer: its condition, the lag of its tip, and the excess of its round trip.
     pub answer_delay_ms: u64,
     pub sync_ms: Option<u64>,
+    pub sealing_wait_ms: u64,
     /// The lengths of volumes that the other two holders have recorded and it has not, each with the time since when.
     pub owed_records: BTreeMap<(VolumeId, u64), u64>,
     /// Since when it has owed the acknowledgement of a filing.
@@ -132,6 +140,7 @@ impl ProbedPeer {
             lag_ms.saturating_sub(get_tolerated_lag_ms(context)),
             duration_ms.saturating_sub(least_ms),
         ];
+        self.sealing_wait_ms = condition.map_or(0, |it| it.sealing_wait_ms.into());
         self.answer_delay_ms = delays_ms.into_iter().max().unwrap_or(0);
         (self.unanswered, self.last_answer_ms) = (self.running_probes.front().copied(), context.now_ms);
         (self.round_trip_ms, self.sync_ms) = (Some((least_ms, smoothed_ms)), condition.map(|it| it.sync_ms.into()));

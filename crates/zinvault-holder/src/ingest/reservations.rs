@@ -48,10 +48,11 @@ impl Reservations {
         order: &[UploadVolume],
         volume: &Volume,
         deal: &Deal,
+        sealing_wait_ms: u64,
     ) -> Result<(), WireError> {
         let is_bulk = context.parameters().is_bulk_file(deal.size) || context.tip().is_bulk_volume(volume.id);
         let unrecorded_bytes = self.table.get_volume_bytes(volume.id, deal, is_bulk);
-        self.sealer_limits.check_deal(context, order, volume, deal, unrecorded_bytes)
+        self.sealer_limits.check_deal(context, order, volume, deal, unrecorded_bytes, sealing_wait_ms)
     }
 
     /// `volume_id` is the volume that the sender has named, and selects the budget.

@@ -32,6 +32,8 @@ const DOUBLING_INTERVAL_COUNT: u64 = 20;
 const MAX_GROWTH_FACTOR: u64 = 32;
 /// Any other sealer's limit is four times what it has just recorded, but at least this, which suffices for an active volume.
 const INITIAL_LIMIT_BYTES_PER_MS: u64 = 2 * TARGET_VOLUME_RATE / 1_000;
+/// The least limit on the holders' sealing wait, since a loaded machine is no faster in a profile with short intervals.
+const MIN_WAIT_LIMIT_MS: u64 = 3_500;
 /// The rest of a limit is for light accounts.
 const HEAVY_ACCOUNT_PERCENT: u64 = 60;
 
@@ -97,6 +99,8 @@ impl SealerLimits {
     }
 
     /// Refuses `deal` if a sealer of `volume` is at its limit. No block has the volume's `unrecorded` deals yet.
+    ///
+    /// `sealing_wait_ms` is what its holders have measured. That shows an overload seconds before the ledger does.
     pub fn check_deal(
         &mut self,
         context: &Context,
@@ -104,6 +108,7 @@ impl SealerLimits {
         volume: &Volume,
         deal: &Deal,
         unrecorded: UnrecordedDeals,
+        sealing_wait_ms: u64,
     ) -> Result<(), WireError> {
         let tip = context.tip();
         let class = match context.parameters().is_bulk_file(deal.size) {
@@ -142,8 +147,10 @@ impl SealerLimits {
             .div_ceil(tip.parameters().max_block_deals.saturating_mul(LIMIT_INTERVAL_COUNT));
         // A migration can outrun a sealer before that is late.
         let counts_admitted_bytes = is_overloaded || class == FileClass::Migrated;
-        let admitted_percent = block_percent.max(if counts_admitted_bytes { admitted_percent } else { 0 });
-        let max_used_percent = block_percent.max(max_used_percent);
+        let min_percent =
+            block_percent.max(sealing_wait_ms.saturating_mul(100).div_ceil(get_period_ms(tip).max(MIN_WAIT_LIMIT_MS)));
+        let admitted_percent = min_percent.max(if counts_admitted_bytes { admitted_percent } else { 0 });
+        let max_used_percent = min_percent.max(max_used_percent);
         let mut is_heavy = || {
             unrecorded.account_bytes > 0
                 || self.heavy_account_ids.get_or_insert_with(|| list_heavy_accounts(tip)).contains(&deal.account_id)

@@ -83,7 +83,8 @@ impl Ingest<'_> {
         // In a small network, the active volumes may be the only ones whose holders are all up.
         let is_reserved_for_small_files = self.state.order.len() >= BASE_OPEN_VOLUMES
             && matches!(listed, Some(UploadVolume { is_bulk: false, role: VolumeRole::Active, .. }));
-        self.state.reservations.check_sealers(self.context, &self.state.order, volume, deal)?;
+        let wait_ms = self.estimate_sealing_wait_ms(volume.id);
+        self.state.reservations.check_sealers(self.context, &self.state.order, volume, deal, wait_ms)?;
         if !is_bulk {
             self.check_lag(volume)?;
             self.state.replications.admit_file(self.context, volume.id, deal.size)?;

@@ -251,3 +251,16 @@ fn file_beyond_the_bonded_capacity_is_refused_before_its_body() {
     assert_eq!(fixture.admit_deal(&deal, true).map_err(|error| error.code), Err(ErrorCode::NoWritableVolume));
     assert!(fixture.admit_new_deal(1, 64 << 10).is_ok());
 }
+
+#[test]
+fn measured_sealing_wait_refuses_busy_accounts_first() {
+    let mut fixture = Fixture::start();
+    let destination = Ok(Destination::Volume(fixture.volume_id));
+    let mut admit_after_wait = |seed, wait_ms| {
+        fixture.entry.holder.access_ingest(fixture.entry.now_ms).set_sealing_wait(wait_ms);
+        fixture.admit_new_deal(seed, 8)
+    };
+    assert_eq!(admit_after_wait(0, 3_000), destination);
+    assert_eq!(admit_after_wait(1, 3_000), Err(Some(RetryScope::Account)));
+    assert_eq!(admit_after_wait(2, 2_000), destination);
+}

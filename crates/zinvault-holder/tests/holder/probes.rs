@@ -94,7 +94,12 @@ impl ProbedVolume {
             let answers = self.probes.extract_if(.., is_answered).map(|(operator_id, _)| {
                 let Behavior { sync_ms, queue_delay_ms, lag_block_count, .. } = get_behavior(&operator_id);
                 let tip_height = self.viewed.chain.state.height().saturating_sub(lag_block_count);
-                let result = ProbeResult::Answered(Some(HolderCondition { tip_height, sync_ms, queue_delay_ms }));
+                let result = ProbeResult::Answered(Some(HolderCondition {
+                    tip_height,
+                    sync_ms,
+                    queue_delay_ms,
+                    sealing_wait_ms: 0,
+                }));
                 Event::Ingest(IngestEvent::HolderProbed { operator_id, result })
             });
             actions.extend(self.entry.give_events(answers));

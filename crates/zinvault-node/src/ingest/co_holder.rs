@@ -68,7 +68,7 @@ async fn acknowledge_deals(
     let network_id = ingest.context.network_id;
     if let Some(accepted) = ingest.holder.call_ingest(|mut holder| holder.reserve_standby_copies(&peer, &offer)) {
         let (_, files) = run_blocking(move || verify_deals(&network_id, &request, is_streamed, &accepted)).await?;
-        ingest.sealer.preseal_small_files(SealerRole::Standby, &files);
+        ingest.sealer.preseal_small_files(SealerRole::Standby, offer.volume_id, &files);
         ingest.stage_small_files(files).await?;
         return Err(WireError::new(ErrorCode::Busy, "the node is a standby of the volume, and acknowledges no deal"));
     }

@@ -5,10 +5,9 @@ use std::sync::Arc;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::{HeaderMap, HeaderValue};
-use zinvault_http::{Encoded, read_body};
-use zinvault_wire::{
-    DEAL_HEADER, MAX_EARLY_REQUEST_LENGTH, UploadResponse, WireError, encode_deal_header, split_early_upload,
-};
+use axum::response::Response;
+use zinvault_http::read_body;
+use zinvault_wire::{DEAL_HEADER, MAX_EARLY_REQUEST_LENGTH, WireError, encode_deal_header, split_early_upload};
 
 use super::Ingest;
 use super::route::handle_upload;
@@ -18,7 +17,7 @@ pub(super) async fn handle_early_upload(
     ingest: State<Arc<Ingest>>,
     mut headers: HeaderMap,
     body: Body,
-) -> Result<Encoded<UploadResponse>, WireError> {
+) -> Result<Response, WireError> {
     let mut bytes = read_body(body, MAX_EARLY_REQUEST_LENGTH).await?;
     let deal = split_early_upload(&headers, &mut bytes)?;
     headers.insert(DEAL_HEADER, HeaderValue::try_from(encode_deal_header(&deal)).expect("the value is hexadecimal"));

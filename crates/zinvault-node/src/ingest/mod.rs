@@ -22,6 +22,7 @@ mod segment_window;
 mod streamed_body;
 mod transfers;
 mod upload;
+mod upload_group;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -84,6 +85,7 @@ pub(crate) struct Ingest {
     deferred_count: Counter,
     relayed_count: Counter,
     segment_request_count: Counter,
+    group_count: Counter,
     acknowledgement_seconds: Histogram,
 }
 
@@ -97,9 +99,18 @@ impl Ingest {
         self.get_request_timeout() + Duration::from_secs(byte_count as u64 / MIN_PEER_BYTES_PER_SECOND)
     }
 
+    /// Calls the holder, after giving it the current wait of the sealing threads.
+    fn call_holder<T>(&self, call: impl FnOnce(zinvault_holder::ingest::Ingest) -> T) -> T {
+        let wait_ms = self.sealer.estimate_wait_ms();
+        self.holder.call_ingest(|mut holder| {
+            holder.set_sealing_wait(wait_ms);
+            call(holder)
+        })
+    }
+
     fn admit_upload(&self, deal: &Deal, requested_id: Option<VolumeId>) -> Result<Destination, WireError> {
         let is_connected = |peer: &_| self.context.network.is_connected(peer);
-        self.holder.call_ingest(|mut holder| holder.admit_upload(deal, requested_id, is_connected))
+        self.call_holder(|mut holder| holder.admit_upload(deal, requested_id, is_connected))
     }
 
     /// Returns whether `peer` is connected and takes files without an offer, which link revision 1 does not.
@@ -148,6 +159,7 @@ pub(crate) fn start(
         relayed_count: metrics.register_counter("uploads_relayed", "Accepted uploads whose volume this node selected"),
         segment_request_count: metrics
             .register_counter("segment_requests", "Connections that brought segments of a large file"),
+        group_count: metrics.register_counter("upload_groups", "Requests that brought several small uploads"),
         acknowledgement_seconds: metrics
             .register_histogram("upload_acknowledgement_seconds", "Time from an upload's request to its acceptance"),
     });
@@ -160,6 +172,7 @@ pub(crate) fn start(
         .route(UPLOAD_PATH, post(route::handle_upload))
         .route(zinvault_wire::PARALLEL_UPLOAD_PATH, post(route::handle_parallel_upload))
         .route(zinvault_wire::UPLOAD_SEGMENTS_PATH, post(parallel_upload::handle_segments))
+        .route(zinvault_wire::UPLOAD_GROUP_PATH, post(upload_group::handle_upload_group))
         .route_request(route::handle_admission)
         .route_request(streamed_body::handle_offset_request);
     let router = router.route(zinvault_wire::EARLY_UPLOAD_PATH, post(early_upload::handle_early_upload));

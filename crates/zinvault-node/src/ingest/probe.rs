@@ -23,7 +23,7 @@ static PROBE_BODY: LazyLock<Bytes> = LazyLock::new(|| {
 impl Ingest {
     /// Returns the response if `body` is a probe.
     pub(super) fn answer_probe(&self, body: &[u8]) -> Option<Vec<u8>> {
-        (*PROBE_BODY == body).then(|| codec::encode(&self.holder.call_ingest(|holder| holder.measure_condition())))
+        (*PROBE_BODY == body).then(|| codec::encode(&self.call_holder(|holder| holder.measure_condition())))
     }
 
     pub(super) async fn probe_holder(

@@ -6,13 +6,14 @@ use std::time::Instant;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::HeaderMap;
+use axum::response::{IntoResponse, Response};
 use zinvault_holder::ingest::{Destination, get_max_inline_size};
 use zinvault_http::Encoded;
 use zinvault_ledger::deal::SignedDeal;
 use zinvault_ledger::ids::VolumeId;
 use zinvault_wire::{
-    AdmissionRequest, ErrorCode, MAX_BUFFERED_FILE_SIZE, Resumption, UploadResponse, WireError, decode_deal_header,
-    decode_resumption_header, decode_volume_header,
+    AdmissionRequest, ErrorCode, MAX_BUFFERED_FILE_SIZE, Resumption, SEALING_WAIT_HEADER, UploadResponse, WireError,
+    decode_deal_header, decode_resumption_header, decode_volume_header,
 };
 
 use super::Ingest;
@@ -25,7 +26,7 @@ use super::upload::Upload;
 pub(super) async fn handle_admission(ingest: Arc<Ingest>, request: AdmissionRequest) -> Result<(), WireError> {
     let result = reserve_upload(&ingest, request.deal, request.volume_id).and_then(|upload| {
         let is_connected = |peer: &_| ingest.context.network.is_connected(peer);
-        ingest.holder.call_ingest(|mut it| it.grant_admission(&upload.deal.deal, request.volume_id, is_connected))
+        ingest.call_holder(|mut it| it.grant_admission(&upload.deal.deal, request.volume_id, is_connected))
     });
     ingest.deferred_count.inc_by(result.is_err().into());
     result
@@ -35,7 +36,7 @@ pub(super) async fn handle_upload(
     State(ingest): State<Arc<Ingest>>,
     headers: HeaderMap,
     body: Body,
-) -> Result<Encoded<UploadResponse>, WireError> {
+) -> Result<Response, WireError> {
     answer_upload(ingest, headers, body, false).await
 }
 
@@ -43,7 +44,7 @@ pub(super) async fn handle_parallel_upload(
     State(ingest): State<Arc<Ingest>>,
     headers: HeaderMap,
     body: Body,
-) -> Result<Encoded<UploadResponse>, WireError> {
+) -> Result<Response, WireError> {
     answer_upload(ingest, headers, body, true).await
 }
 
@@ -53,8 +54,7 @@ async fn answer_upload(
     headers: HeaderMap,
     body: Body,
     is_parallel: bool,
-) -> Result<Encoded<UploadResponse>, WireError> {
-    let start_time = Instant::now();
+) -> Result<Response, WireError> {
     let (signed_deal, requested_id) = (decode_deal_header(&headers)?, decode_volume_header(&headers)?);
     let resumption = decode_resumption_header(&headers)?;
     let (offset, size) = (resumption.map_or(0, |it| it.offset), signed_deal.deal.size);
@@ -66,12 +66,27 @@ async fn answer_upload(
         let message = format!("a parallel upload needs a resumption header, and a size above {MAX_BUFFERED_FILE_SIZE}");
         return Err(WireError::new(ErrorCode::BadRequest, message));
     }
-    let mut reader = BodyReader::new(body, signed_deal.deal.body_length() - if is_parallel { size } else { offset });
-    match accept_upload(&ingest, signed_deal, requested_id, resumption, &mut reader, is_parallel).await {
+    let reader = BodyReader::new(body, signed_deal.deal.body_length() - if is_parallel { size } else { offset });
+    let volume_id = run_upload(&ingest, signed_deal, requested_id, resumption, reader, is_parallel).await?;
+    let wait_ms = ingest.call_holder(|holder| holder.estimate_sealing_wait_ms(volume_id));
+    Ok(([(SEALING_WAIT_HEADER, wait_ms)], Encoded(UploadResponse { volume_id })).into_response())
+}
+
+/// Takes one upload to its acknowledgements or its refusal, and counts the result.
+pub(super) async fn run_upload(
+    ingest: &Arc<Ingest>,
+    signed_deal: SignedDeal,
+    requested_id: Option<VolumeId>,
+    resumption: Option<Resumption>,
+    mut reader: BodyReader,
+    is_parallel: bool,
+) -> UploadResult {
+    let start_time = Instant::now();
+    match accept_upload(ingest, signed_deal, requested_id, resumption, &mut reader, is_parallel).await {
         Ok(volume_id) => {
             ingest.accepted_count.inc();
             ingest.acknowledgement_seconds.observe(start_time.elapsed().as_secs_f64());
-            Ok(Encoded(UploadResponse { volume_id }))
+            Ok(volume_id)
         }
         Err(error) => {
             ingest.refused_count.inc();

@@ -24,6 +24,7 @@ mod shards;
 pub(crate) mod test_utils;
 #[cfg(test)]
 mod tests;
+mod wait_estimate;
 mod work_unit;
 
 use std::collections::BTreeMap;
@@ -45,6 +46,7 @@ use self::pool::SealingPool;
 use self::preseal_trees::PresealTrees;
 use self::presealing::PresealedPieces;
 pub(crate) use self::sealing_job::Progress;
+use self::wait_estimate::ChunkDuration;
 use crate::NodeContext;
 use crate::holder_handle::HolderHandle;
 use crate::metrics::{Counter, Histogram};
@@ -56,6 +58,7 @@ pub(crate) struct Sealer {
     operator_id: OperatorId,
     holder: Arc<HolderHandle>,
     pool: SealingPool,
+    chunk_duration: ChunkDuration,
     presealed_pieces: Mutex<PresealedPieces>,
     /// Notifies its waiters whenever pieces have been presealed.
     presealing_progress: tokio::sync::Notify,
@@ -84,6 +87,7 @@ impl Sealer {
             context: context.clone(),
             operator_id,
             pool: SealingPool::start(context.config.threads.sealing.get())?,
+            chunk_duration: ChunkDuration::default(),
             holder,
             presealed_pieces: Mutex::default(),
             presealing_progress: Default::default(),

@@ -1,6 +1,7 @@
 //! The input of one call of the sealing kernel.
 
 use std::ops::Range;
+use std::time::Instant;
 
 use zinvault_seal::{CHUNK_LENGTH, Chunk, ChunkRun, Hash, SealKey, seal_runs};
 use zinvault_store::replica::SealedChunks;
@@ -56,7 +57,9 @@ impl Part {
             (chunks, remaining_chunks) = remaining_chunks.split_at_mut(indices.clone().count());
             runs.push(ChunkRun { key, salt, first_index: indices.start, chunks });
         }
+        let start_time = Instant::now();
         let leaves = seal_runs(&mut runs, sealer.parameters().seal_rounds());
+        sealer.chunk_duration.record_part(leaves.len() as u64, start_time.elapsed());
         sealer.sealed_bytes.inc_by((leaves.len() * CHUNK_LENGTH) as u64);
         SealedChunks { chunks: self.chunks, leaves }
     }

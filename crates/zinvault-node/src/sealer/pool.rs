@@ -75,6 +75,10 @@ impl SealingPool {
         self.thread_count
     }
 
+    pub fn count_queued_work(&self, class: WorkClass) -> usize {
+        self.shared.queues.lock().by_class[class as usize].len()
+    }
+
     /// Waits while the threads work on a repair, for at most `timeout`. Returns the time that it has waited.
     pub async fn wait_for_repairs(&self, timeout: Duration) -> Duration {
         let is_repairing =

@@ -46,6 +46,7 @@ struct Piece {
     arrival_time: Instant,
     deadline: Option<Instant>,
     chunk_count: u64,
+    is_filing: bool,
     sealed: Option<SealedChunks>,
 }
 
@@ -55,13 +56,15 @@ pub(super) struct PresealedPieces {
     queue: BTreeMap<QueueKey, (PieceId, SealKey, Bytes)>,
     next_sequence: u64,
     chunk_count: u64,
+    /// The queued chunks of ordinary volumes.
+    pub filing_chunk_count: u64,
     /// The calls of [`Sealer::preseal_next_part`] that are queued or running: those for idle threads, and the urgent
     /// ones, which have the priority of an upload while an acknowledgement waits for the next piece.
     worker_counts: [usize; 2],
 }
 
 impl PresealedPieces {
-    fn add_file(&mut self, deal: &Deal, key: SealKey, content: &Bytes, deadline: Option<Instant>) {
+    fn add_file(&mut self, deal: &Deal, key: SealKey, content: &Bytes, deadline: Option<Instant>, is_filing: bool) {
         if self.chunk_count + count_chunks(deal.size) > MAX_CHUNK_COUNT {
             return;
         }
@@ -71,8 +74,9 @@ impl PresealedPieces {
             if let Entry::Vacant(entry) = self.pieces.entry(id) {
                 let bytes = content.slice(start..content.len().min(start + PIECE_LENGTH));
                 let chunk_count = count_chunks(bytes.len() as u64);
-                entry.insert(Piece { queue_key, arrival_time, deadline, chunk_count, sealed: None });
+                entry.insert(Piece { queue_key, arrival_time, deadline, chunk_count, is_filing, sealed: None });
                 self.queue.insert(queue_key, (id, key, bytes));
+                self.filing_chunk_count += if is_filing { chunk_count } else { 0 };
                 (self.next_sequence, self.chunk_count) = (self.next_sequence + 1, self.chunk_count + chunk_count);
             }
         }
@@ -85,7 +89,9 @@ impl PresealedPieces {
     /// Removes a piece, and returns its chunks if they are sealed.
     pub fn take_piece(&mut self, id: &PieceId) -> Option<SealedChunks> {
         let piece = self.pieces.remove(id)?;
-        self.queue.remove(&piece.queue_key);
+        if self.queue.remove(&piece.queue_key).is_some() && piece.is_filing {
+            self.filing_chunk_count -= piece.chunk_count;
+        }
         self.chunk_count -= piece.chunk_count;
         piece.sealed
     }
@@ -102,6 +108,7 @@ impl PresealedPieces {
         while part.count_chunks() < PART_CHUNK_COUNT
             && let Some((_, (id, key, bytes))) = self.queue.pop_first()
         {
+            self.filing_chunk_count -= self.pieces.get(&id).filter(|it| it.is_filing).map_or(0, |it| it.chunk_count);
             part.push_run(key, id.1, &bytes);
             pieces.push((id, count_chunks(bytes.len() as u64) as usize));
         }
@@ -119,8 +126,8 @@ impl PresealedPieces {
 
 impl Sealer {
     /// Starts to preseal those of `files` for which that is useful, on idle threads.
-    pub fn preseal_small_files(self: &Arc<Self>, role: SealerRole, files: &[VerifiedSmallFile]) {
-        self.queue_files(role, files, None);
+    pub fn preseal_small_files(self: &Arc<Self>, role: SealerRole, volume_id: VolumeId, files: &[VerifiedSmallFile]) {
+        self.queue_files(role, volume_id, files, None);
     }
 
     /// Preseals `files` as a holder, and returns the root for their acknowledgement if it is ready in time.
@@ -133,7 +140,8 @@ impl Sealer {
             find_preseal_timeout_ms(&self.context.chain.get_view(), volume_id).filter(|_| !files.is_empty());
         let deadline = timeout_ms.map(|timeout_ms| Instant::now() + Duration::from_millis(timeout_ms));
         // Behind a backlog, each acknowledgement would wait in vain, so the earliest deadline applies.
-        let deadline = self.queue_files(SealerRole::Holder, files, deadline).unwrap_or(deadline?).min(deadline?);
+        let deadline =
+            self.queue_files(SealerRole::Holder, volume_id, files, deadline).unwrap_or(deadline?).min(deadline?);
         let tree = tokio::time::timeout_at(deadline, self.collect_leaves(files)).await.ok()??;
         Some(self.preseal_trees.lock().add_tree(tree))
     }
@@ -142,12 +150,14 @@ impl Sealer {
     fn queue_files(
         self: &Arc<Self>,
         role: SealerRole,
+        volume_id: VolumeId,
         files: &[VerifiedSmallFile],
         deadline: Option<Instant>,
     ) -> Option<Instant> {
+        let is_filing = !self.context.chain.get_view().tip.state.is_bulk_volume(volume_id);
         let mut presealed = self.presealed_pieces.lock();
         for file in files.iter().filter(|file| self.should_preseal(role, file.deal().size)) {
-            presealed.add_file(file.deal(), self.derive_deal_key(file.deal()), file.content(), deadline);
+            presealed.add_file(file.deal(), self.derive_deal_key(file.deal()), file.content(), deadline, is_filing);
         }
         self.start_workers(&mut presealed, true);
         self.start_workers(&mut presealed, false);
@@ -261,10 +271,13 @@ mod tests {
                 catalog_entry: None,
                 reservation: None,
             };
-            (0..2).for_each(|_| presealed.add_file(&deal, key, &content, None));
+            (0..2).for_each(|_| presealed.add_file(&deal, key, &content, None, true));
         }
         assert_eq!((presealed.chunk_count, presealed.queue.len() as u64), (MAX_CHUNK_COUNT, 64 * 32));
+        presealed.take_part();
+        assert_eq!(presealed.filing_chunk_count, MAX_CHUNK_COUNT - PART_CHUNK_COUNT as u64);
         presealed.remove_older_pieces(Instant::now() + Duration::from_secs(1));
         assert_eq!((presealed.chunk_count, presealed.pieces.len(), presealed.queue.len()), (0, 0, 0));
+        assert_eq!(presealed.filing_chunk_count, 0);
     }
 }

@@ -87,7 +87,7 @@ async fn only_the_pieces_with_tickets_are_sealed_after_the_block() {
         files.extend((size != 5_000).then(|| VerifiedSmallFile::new(batch.deals[0].deal, content).unwrap()));
         uploads.push(upload);
     }
-    fixture.sealer.preseal_small_files(SealerRole::Holder, &files);
+    fixture.sealer.preseal_small_files(SealerRole::Holder, 0, &files);
     fixture.sealer.wait_for_presealing().await;
     let roots = vec![fixture.sealer.build_presealed_root(fixture.volume_id, &files).await.unwrap()];
     let challenge = Hash([1; 32]);

@@ -86,6 +86,34 @@ fn operators_refuse_bad_deals_and_charge_a_repeated_deal_once() {
     devnet.assert_charged(balance, 2 * price);
 }
 
+#[test]
+fn small_uploads_share_requests_and_each_has_its_own_result() {
+    let devnet = Devnet::start("--operators 4");
+    let send_group = |uploads: Vec<(SignedDeal, Vec<u8>)>| {
+        let request = devnet.http.post(format!("{}{}", devnet.cluster.nodes[0].process.url, wire::UPLOAD_GROUP_PATH));
+        let response = request.body(codec::encode(&wire::UploadGroup(uploads))).send().unwrap();
+        if !response.status().is_success() {
+            return Err(response.json::<ErrorBody>().unwrap().error.code);
+        }
+        let errors = response.json::<Vec<Option<wire::WireError>>>().unwrap();
+        Ok(Vec::from_iter(errors.into_iter().map(|error| error.map(|error| error.code))))
+    };
+    let build_upload = |seed, signer_index| {
+        let content = generate_content(seed, 1_000);
+        (sign_deal(&devnet, signer_index, build_deal(&devnet, &content)), content)
+    };
+    let (deal, _) = build_upload(1, 0);
+    for uploads in [Vec::new(), vec![(deal, vec![0; 999])], vec![build_upload(1, 0); wire::MAX_GROUPED_UPLOADS + 1]] {
+        assert_eq!(send_group(uploads), Err(ErrorCode::BadRequest));
+    }
+    let mut seeds = 2..;
+    wait_until("a group has one accepted upload between two refused ones", devnet.get_intervals(60), || {
+        let (deal, _) = build_upload(1, 0);
+        let uploads = vec![build_upload(0, 1), build_upload(seeds.next().unwrap(), 0), (deal, vec![0; 1_000])];
+        send_group(uploads) == Ok(vec![Some(ErrorCode::BadSignature), None, Some(ErrorCode::DigestMismatch)])
+    });
+}
+
 fn call_node<R: Request>(devnet: &Devnet, url: &str, request: &R) -> R::Response {
     let response = devnet.http.post(format!("{url}{}", R::PATH)).body(codec::encode(request)).send().unwrap();
     codec::decode(&response.error_for_status().unwrap().bytes().unwrap(), R::MAX_RESPONSE_LENGTH).unwrap()

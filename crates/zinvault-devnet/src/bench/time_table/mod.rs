@@ -36,6 +36,9 @@ pub struct TimeTable {
     saved_mb_s: f64,
     /// The wait of the accounts that sent at most half of the mean number of filings.
     light_accounts: StageRow,
+    /// Those accounts' filings in the whole run, and the ones that were still refused after their last retry.
+    light_uploads: usize,
+    light_abandoned: usize,
     /// The first is the whole wait.
     stages: Vec<StageRow>,
     mean_size: f64,
@@ -173,9 +176,12 @@ impl TimeTable {
         let uploads = list_uploads(all_uploads(), period_ms);
         let bundles = list_uploads(hosts.iter().flat_map(|host| &host.bundles), period_ms);
         let mut upload_counts = BTreeMap::<usize, usize>::new();
-        all_uploads().for_each(|upload| *upload_counts.entry(upload.client_index).or_default() += 1);
-        let max_light_count = all_uploads().count().div_ceil(2 * upload_counts.len().max(1));
-        let light_uploads = uploads.iter().copied().filter(|it| upload_counts[&it.client_index] <= max_light_count);
+        let abandoned_indices = || hosts.iter().flat_map(|host| host.abandoned_client_indices.iter().copied());
+        let offered_indices = || all_uploads().map(|upload| upload.client_index).chain(abandoned_indices());
+        offered_indices().for_each(|index| *upload_counts.entry(index).or_default() += 1);
+        let max_light_count = offered_indices().count().div_ceil(2 * upload_counts.len().max(1));
+        let is_light = |client_index: &usize| upload_counts[client_index] <= max_light_count;
+        let light_uploads = uploads.iter().copied().filter(|it| is_light(&it.client_index));
         let compute_mean_size =
             |uploads: &[&UploadSample]| compute_mean(uploads.iter().map(|it| it.size as f64)).round();
         let usages = || hosts.iter().map(|host| &host.usage);
@@ -200,6 +206,8 @@ impl TimeTable {
             light_accounts: StageRow::new("receipt, light accounts", &Vec::from_iter(light_uploads), |it| {
                 Some(it.wait_ms)
             }),
+            light_uploads: offered_indices().filter(is_light).count(),
+            light_abandoned: abandoned_indices().filter(is_light).count(),
             stages: list_stage_rows(&uploads),
             migration: MigrationReport::new(hosts, period_ms),
             bundle_count: bundles.len(),

@@ -21,6 +21,12 @@ impl Display for TimeTable {
             self.saved_mb_s
         )?;
         write_stages(formatter, "stage", self.stages.iter().chain([&self.light_accounts]))?;
+        if let Self { light_uploads, light_abandoned: light_abandoned @ 1.., .. } = self {
+            writeln!(
+                formatter,
+                "\nLight accounts gave up {light_abandoned} of {light_uploads} uploads after refusals."
+            )?;
+        }
         self.saving.iter().try_for_each(|saving| saving.fmt(formatter))?;
         self.migration.iter().try_for_each(|migration| write_migration(formatter, migration))?;
         if self.bundle_count > 0 {
