@@ -224,6 +224,8 @@ fn late_sealers_refuse_a_heavy_account_before_a_light_one() {
         let build_upload = |byte| viewed.chain.build_upload(derive_account_id(0), volume_id, &vec![byte; 1 << 20]);
         let uploads = (0..file_count).map(build_upload).collect();
         viewed.produce_block(uploads);
+        // A holder that wins a block with an upload ticket would record its seal, and not be late.
+        viewed.chain.offline_ids.extend(viewed.chain.state.get_volume(volume_id).unwrap().holder_ids());
         let late_ms = viewed.chain.state.ledger_time_ms() + 8 * viewed.chain.state.pace().round_trip_ms;
         while viewed.chain.state.ledger_time_ms() < late_ms {
             viewed.produce_block(Vec::new());
@@ -256,11 +258,13 @@ fn file_beyond_the_bonded_capacity_is_refused_before_its_body() {
 fn measured_sealing_wait_refuses_busy_accounts_first() {
     let mut fixture = Fixture::start();
     let destination = Ok(Destination::Volume(fixture.volume_id));
-    let mut admit_after_wait = |seed, wait_ms| {
+    let limit_ms = (10 * fixture.viewed.chain.state.pace().round_trip_ms).max(3_500);
+    let mut admit_after_wait = |seed, limit_percent: u64| {
+        let wait_ms = limit_ms * limit_percent / 100;
         fixture.entry.holder.access_ingest(fixture.entry.now_ms).set_sealing_wait(wait_ms);
         fixture.admit_new_deal(seed, 8)
     };
-    assert_eq!(admit_after_wait(0, 3_000), destination);
-    assert_eq!(admit_after_wait(1, 3_000), Err(Some(RetryScope::Account)));
-    assert_eq!(admit_after_wait(2, 2_000), destination);
+    assert_eq!(admit_after_wait(0, 90), destination);
+    assert_eq!(admit_after_wait(1, 90), Err(Some(RetryScope::Account)));
+    assert_eq!(admit_after_wait(2, 50), destination);
 }
