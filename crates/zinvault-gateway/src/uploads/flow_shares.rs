@@ -13,13 +13,12 @@ use zinvault_ledger::ids::AccountId;
 
 /// The time constants of a flow's count of accepted uploads, and of the count of all receipts.
 const USAGE_PERIOD: Duration = Duration::from_secs(20);
-const RECEIPT_PERIOD: Duration = Duration::from_secs(3);
+const RECEIPT_PERIOD: Duration = Duration::from_secs(6);
 /// An overload starts at the first sealing wait, and continues at the second.
 const START_WAIT: Duration = Duration::from_millis(400);
 const CONTINUATION_WAIT: Duration = Duration::from_millis(150);
-/// It ends after the first time with shorter waits, or after the second without any report.
-const RECOVERY_TIMEOUT: Duration = Duration::from_secs(4);
-const REPORT_TIMEOUT: Duration = Duration::from_secs(10);
+/// It ends after this time without such a report.
+const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(10);
 /// The share is the mean usage when the pending uploads need this multiple of the normal time to a receipt.
 const TARGET_LATENCY_FACTOR: f64 = 1.8;
 /// The share is inversely proportional to this power of the pending uploads.
@@ -58,22 +57,24 @@ pub(super) struct FlowShares {
     normal_latency: Option<Duration>,
     /// The last sign of the current overload.
     overload_time: Option<Instant>,
+    overload_start_time: Option<Instant>,
     sweep_time: Option<Instant>,
 }
 
 impl FlowShares {
     /// Returns the time until `flow` is below its share, if it is not now.
     pub fn find_delay(&mut self, flow: (AccountId, FlowId), load: LoadSample) -> Option<Duration> {
-        let timeout = if load.sealing_wait.is_some() { RECOVERY_TIMEOUT } else { REPORT_TIMEOUT };
         if load.sealing_wait >= Some(if self.is_overloaded() { CONTINUATION_WAIT } else { START_WAIT }) {
+            if !self.is_overloaded() {
+                self.overload_start_time = Some(Instant::now());
+            }
             self.overload_time = Some(Instant::now());
         }
-        self.overload_time.take_if(|time| time.elapsed() >= timeout);
         if !self.is_overloaded() || self.usages.len() < MIN_FLOW_COUNT || load.pending_count < MIN_PENDING_COUNT {
             return None;
         }
         let target_latency = self.normal_latency.unwrap_or(DEFAULT_LATENCY).mul_f64(TARGET_LATENCY_FACTOR);
-        let target_count = self.receipts.get_count(RECEIPT_PERIOD) * target_latency.div_duration_f64(RECEIPT_PERIOD);
+        let target_count = self.estimate_receipt_rate() * target_latency.as_secs_f64();
         let share_factor =
             (target_count.max(MIN_PENDING_COUNT as f64) / load.pending_count as f64).powi(SHARE_EXPONENT);
         let mean_usage = self.total_usage.get_count(USAGE_PERIOD) / self.usages.len() as f64;
@@ -103,8 +104,15 @@ impl FlowShares {
         }
     }
 
+    /// Estimates the receipts a second. The time before the overload has no weight, since the rate then was the offered one.
+    fn estimate_receipt_rate(&self) -> f64 {
+        let duration = self.overload_start_time.map_or(Duration::MAX, |time| time.elapsed().max(RECEIPT_PERIOD / 2));
+        let weight = 1.0 - (-duration.div_duration_f64(RECEIPT_PERIOD)).exp();
+        self.receipts.get_count(RECEIPT_PERIOD) / (RECEIPT_PERIOD.as_secs_f64() * weight)
+    }
+
     fn is_overloaded(&self) -> bool {
-        self.overload_time.is_some_and(|time| time.elapsed() < REPORT_TIMEOUT)
+        self.overload_time.is_some_and(|time| time.elapsed() < OVERLOAD_TIMEOUT)
     }
 }
 
@@ -178,7 +186,6 @@ mod tests {
     async fn overload_keeps_the_sealers_busy_and_their_backlog_short() {
         for seed in 0..5 {
             let outcome = simulate_load(3.0, seed).await;
-            println!("{outcome:?}");
             assert!(outcome.utilization > 0.95 && outcome.light_refusal_fraction < 0.25, "{outcome:?}");
             assert!(outcome.max_latency < 3 * UNLOADED_LATENCY, "{outcome:?}");
             assert!(outcome.max_later_latency < 2 * UNLOADED_LATENCY, "{outcome:?}");
@@ -196,11 +203,14 @@ mod tests {
         assert_eq!(shares.find_delay(busy_flow, overload), Some(MAX_RETRY_DELAY));
         assert_eq!(shares.find_delay((AccountId::ZERO, 50), overload), None);
         assert_eq!(shares.find_delay(busy_flow, LoadSample { pending_count: MIN_PENDING_COUNT - 1, ..overload }), None);
-        tokio::time::advance(RECOVERY_TIMEOUT).await;
-        assert!(shares.find_delay(busy_flow, LoadSample { sealing_wait: None, ..overload }).is_some());
-        assert_eq!(shares.find_delay(busy_flow, LoadSample { sealing_wait: Some(Duration::ZERO), ..overload }), None);
+        for is_refused in [true, false] {
+            tokio::time::advance(OVERLOAD_TIMEOUT / 2).await;
+            assert_eq!(
+                shares.find_delay(busy_flow, LoadSample { sealing_wait: None, ..overload }).is_some(),
+                is_refused
+            );
+        }
 
-        tokio::time::advance(RECOVERY_TIMEOUT).await;
         let delay = shares.find_delay((AccountId::ZERO, 1), overload).unwrap();
         tokio::time::advance(delay + Duration::from_millis(1)).await;
         assert_eq!(shares.find_delay((AccountId::ZERO, 1), overload), None);
