@@ -73,6 +73,10 @@ pub struct GatewayConfig {
     /// The host names of the S3 API. A request to `BUCKET.NAME` addresses that bucket.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub s3_domains: Vec<String>,
+    /// Serves `/metrics` in place of `listen`, with those of accounts and tokens, and the health checks. It has no TLS.
+    pub private_listen: Option<SocketAddr>,
+    #[serde(default, skip_serializing_if = "AccessLogConfig::is_default")]
+    pub access_log: AccessLogConfig,
     /// Makes both APIs speak HTTPS only.
     pub tls: Option<TlsConfig>,
     /// The network's genesis file.
@@ -101,7 +105,8 @@ impl GatewayConfig {
         let mut config: Self = read_toml_file(path)?;
         let key_files = config.accounts.iter_mut().map(|account| &mut account.key_file);
         let tls_files = config.tls.iter_mut().flat_map(|tls| [&mut tls.certificate_file, &mut tls.key_file]);
-        resolve_paths(path, key_files.chain(tls_files).chain([&mut config.genesis, &mut config.data_dir]));
+        let files = key_files.chain(tls_files).chain(&mut config.access_log.path);
+        resolve_paths(path, files.chain([&mut config.genesis, &mut config.data_dir]));
         warn_about_node_urls(&config.nodes);
         for (index, GatewayAccount { token, key_file, encrypt_prefixes, .. }) in config.accounts.iter().enumerate() {
             check_encrypt_prefixes(path, format!("accounts[{index}].encrypt_prefixes"), encrypt_prefixes)?;
@@ -137,6 +142,28 @@ pub struct SiteConfig {
     /// The origins whose scripts may read the site, or `*`.
     #[serde(default)]
     pub cors_origins: Vec<String>,
+}
+
+/// Where a gateway logs its requests.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct AccessLogConfig {
+    /// By default `access.log` in `data_dir`.
+    pub path: Option<PathBuf>,
+    /// A file of this size is renamed to `PATH.1`, which replaces the previous one. With 0, nothing is logged.
+    pub max_bytes: u64,
+}
+
+impl Default for AccessLogConfig {
+    fn default() -> Self {
+        Self { path: None, max_bytes: 64 << 20 }
+    }
+}
+
+impl AccessLogConfig {
+    fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
 }
 
 /// A gateway's certificate and its private key, in PEM format.
@@ -183,6 +210,8 @@ pub struct GatewayLimits {
     pub max_spool_bytes: u64,
     /// Bytes of files that are kept in memory for reads. With 0, every read goes to the holders.
     pub max_cache_bytes: u64,
+    /// How long a gateway that is told to stop finishes requests and uploads. By default six time units.
+    pub max_stop_wait_ms: Option<u64>,
 }
 
 impl Default for GatewayLimits {
@@ -193,6 +222,7 @@ impl Default for GatewayLimits {
             max_send_wait_ms: 10_000,
             max_spool_bytes: 64 << 30,
             max_cache_bytes: 512 << 20,
+            max_stop_wait_ms: None,
         }
     }
 }
@@ -210,6 +240,8 @@ mod tests {
             listen: "127.0.0.1:0".parse().unwrap(),
             s3_listen: None,
             s3_domains: Vec::new(),
+            private_listen: None,
+            access_log: Default::default(),
             auto_renew: false,
             tls: None,
             genesis: "/etc/zinvault/genesis.json".into(),

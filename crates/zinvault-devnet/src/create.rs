@@ -216,6 +216,8 @@ fn create_gateway(layout: &Layout, settings: &Settings, index: u16, clients: &[C
         listen: endpoint.listen,
         s3_listen: s3_endpoint.as_ref().map(|endpoint| endpoint.listen),
         s3_domains: Vec::new(),
+        private_listen: None,
+        access_log: Default::default(),
         auto_renew: false,
         tls: None,
         genesis: layout.to_config_path(settings, layout.genesis_file()),

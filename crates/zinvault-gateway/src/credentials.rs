@@ -113,6 +113,12 @@ impl Credentials {
         Ok(select(&stored.1).cloned())
     }
 
+    /// Lists the valid tokens of the token file.
+    pub fn list_created_tokens(&self) -> Vec<Caller> {
+        let stored = self.refresh_stored().unwrap_or_default();
+        stored.1.by_secret_hash.values().filter_map(|caller| check_unexpired(caller.clone()).ok()).collect()
+    }
+
     /// Finds the holder of the bearer token `secret`.
     pub fn find_by_secret(&self, secret: &str) -> Result<Caller, WireError> {
         let secret_hash = hash_secret(secret);

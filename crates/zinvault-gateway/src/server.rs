@@ -4,6 +4,7 @@ use std::fs::File;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Router;
 use futures::future::OptionFuture;
@@ -16,10 +17,11 @@ use zinvault_config::fit_to_file_limit;
 use zinvault_fs::lock_directory;
 use zinvault_http::{HttpServer, bind_listener};
 
+use crate::access_log::AccessLog;
 use crate::accounts::Accounts;
 use crate::credentials::Credentials;
 use crate::http::sites::Sites;
-use crate::http::{Services, build_router, s3};
+use crate::http::{Exposure, Services, build_private_router, build_router, s3};
 use crate::renewal::RenewalService;
 use crate::tls::build_acceptor;
 use crate::tokens::budget::Budgets;
@@ -27,6 +29,8 @@ use crate::uploads::Uploads;
 
 /// Each upload that waits for its receipt holds a connection. They get at most half of the file descriptors.
 const MAX_CONNECTION_COUNT: usize = 200_000;
+/// `private_listen` has its own limit, so that it answers while clients hold all other connections.
+const MAX_PRIVATE_CONNECTION_COUNT: usize = 32;
 
 /// Why a gateway did not start.
 #[derive(Debug, thiserror::Error)]
@@ -39,6 +43,8 @@ pub enum GatewayError {
     InvalidAccessKeyId { index: usize },
     #[error("cannot read the token file {path}: {cause}")]
     TokenFile { path: PathBuf, cause: std::io::Error },
+    #[error("cannot write the access log {path}: {cause}")]
+    AccessLog { path: PathBuf, cause: std::io::Error },
     #[error("s3_domains has {0:?}, expected a host name such as \"s3.office.example\"")]
     InvalidDomain(String),
     #[error("{0}")]
@@ -55,8 +61,10 @@ pub enum GatewayError {
 pub struct Gateway {
     listener: TcpListener,
     s3_api: Option<(TcpListener, s3::Backend)>,
+    private_listener: Option<TcpListener>,
     tls_acceptor: Option<TlsAcceptor>,
     services: Arc<Services>,
+    max_stop_wait: Option<Duration>,
     _directory_lock: File,
 }
 
@@ -74,15 +82,27 @@ impl Gateway {
         let tls_acceptor = config.tls.as_ref().map(build_acceptor).transpose()?;
         let bind_address = |address| bind_listener(address).map_err(|cause| GatewayError::Listen { address, cause });
         let (listener, s3_listener) = (bind_address(config.listen)?, config.s3_listen.map(bind_address).transpose()?);
+        let private_listener = config.private_listen.map(bind_address).transpose()?;
+        let path = AccessLog::get_path(config);
+        let access_log = AccessLog::start(path.clone(), config.access_log.max_bytes)
+            .map_err(|cause| GatewayError::AccessLog { path, cause })?;
         let client = Client::start(network, &config.nodes, Some(config.data_dir.clone()))?;
         let sites = Sites::open(&config.sites, &client, &accounts).map_err(GatewayError::InvalidSite)?;
         let uploads = Uploads::resume(client.clone(), &accounts, &budgets, &config.data_dir, config.limits)
             .map_err(to_directory_error)?;
         let renewal = RenewalService::new(&client, &accounts, &config.data_dir, config.auto_renew);
-        let services = Services::new(client, accounts, credentials, uploads, renewal, sites);
+        let services = Services::new(client, accounts, credentials, uploads, renewal, sites, access_log);
         let s3_backend = config.s3_listen.map(|_| s3::Backend::open(services.clone(), s3_domains, &config.data_dir));
         let s3_api = s3_listener.zip(s3_backend.transpose().map_err(to_directory_error)?);
-        Ok(Self { listener, s3_api, tls_acceptor, services, _directory_lock: directory_lock })
+        Ok(Self {
+            listener,
+            s3_api,
+            private_listener,
+            tls_acceptor,
+            services,
+            max_stop_wait: config.limits.max_stop_wait_ms.map(Duration::from_millis),
+            _directory_lock: directory_lock,
+        })
     }
 
     /// Checks `config` and the files that it names. It changes no file and opens no socket, so the gateway may be running.
@@ -94,6 +114,11 @@ impl Gateway {
         let to_directory_error = |cause| GatewayError::DataDirectory { path: config.data_dir.clone(), cause };
         zinvault_fs::get_parent_directory(&config.data_dir).metadata().map_err(to_directory_error)?;
         Credentials::open(config, &accounts, Budgets::open(&config.data_dir).map_err(to_directory_error)?)?;
+        if let Some(path) = config.access_log.path.clone() {
+            zinvault_fs::get_parent_directory(&path)
+                .metadata()
+                .map_err(|cause| GatewayError::AccessLog { path, cause })?;
+        }
         // Nothing drives this runtime, so the client's tasks never run.
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_time()
@@ -114,6 +139,11 @@ impl Gateway {
         self.s3_api.as_ref().map(|(listener, _)| listener.local_addr()).transpose()
     }
 
+    /// Returns the bound address of `private_listen`, if that is set.
+    pub fn private_addr(&self) -> std::io::Result<Option<SocketAddr>> {
+        self.private_listener.as_ref().map(TcpListener::local_addr).transpose()
+    }
+
     async fn serve_api(&self, server: &HttpServer, listener: &TcpListener, router: Router) {
         match &self.tls_acceptor {
             Some(acceptor) => server.serve_with_handshake(listener, router, |socket| acceptor.accept(socket)).await,
@@ -121,10 +151,23 @@ impl Gateway {
         };
     }
 
-    /// Serves requests until `shutdown` completes. Pending uploads then stop, and resume at the next start.
+    /// Serves requests until `shutdown` completes, and then finishes those in progress, for up to `max_stop_wait_ms`.
+    ///
+    /// Uploads that are still pending resume at the next start.
     pub async fn serve(self, shutdown: impl Future<Output = ()>) {
         let server = HttpServer::new(fit_to_file_limit(MAX_CONNECTION_COUNT, 2));
-        let http_api = self.serve_api(&server, &self.listener, build_router(self.services.clone()));
+        let exposure = if self.private_listener.is_some() { Exposure::Hidden } else { Exposure::Public };
+        let http_api = self.serve_api(&server, &self.listener, build_router(self.services.clone(), exposure));
+        let private_server = HttpServer::new(MAX_PRIVATE_CONNECTION_COUNT);
+        let private_api = (self.private_listener.as_ref())
+            .map(|listener| private_server.serve(listener, build_private_router(self.services.clone())));
+        let drain_requests = async {
+            shutdown.await;
+            self.services
+                .shutdown
+                .drain_requests(&self.services.client, &self.services.uploads.pending_quota, self.max_stop_wait)
+                .await;
+        };
         let s3_api = self.s3_api.as_ref().map(|(listener, backend)| {
             futures::future::join(
                 self.serve_api(&server, listener, backend.build_router()),
@@ -135,12 +178,14 @@ impl Gateway {
         let services = self.services.clone();
         let _renewal_task = AbortOnDropHandle::new(tokio::spawn(async move { services.renewal.run_checks().await }));
         tokio::select! {
-            _ = futures::future::join(http_api, OptionFuture::from(s3_api)) => {}
+            _ = futures::future::join3(http_api, OptionFuture::from(s3_api), OptionFuture::from(private_api)) => {}
             () = self.services.activity.follow_blocks(&self.services.client) => {}
             () = zinvault_http::release_memory_periodically() => {}
-            () = shutdown => {}
+            () = drain_requests => {}
         }
         self.services.uploads.stop_tasks();
         self.services.client.save_checkpoint().await;
+        let services = self.services.clone();
+        let _ = tokio::task::spawn_blocking(move || services.access_log.close_log()).await;
     }
 }

@@ -4,6 +4,8 @@
 mod compact_receipts;
 #[path = "../../zinvault-client/tests/mock_network/mod.rs"]
 mod mock_network;
+#[path = "http_api/operation.rs"]
+mod operation;
 #[path = "http_api/private_files.rs"]
 mod private_files;
 #[path = "http_api/read_cache.rs"]
@@ -32,6 +34,7 @@ struct Fixture {
     config: GatewayConfig,
     server: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
     url: String,
+    private_url: Option<String>,
     _directory: tempfile::TempDir,
 }
 
@@ -58,6 +61,8 @@ impl Fixture {
             listen: "127.0.0.1:0".parse().unwrap(),
             s3_listen: None,
             s3_domains: Vec::new(),
+            private_listen: None,
+            access_log: Default::default(),
             auto_renew: false,
             tls: None,
             genesis: directory.path().join("genesis.json"),
@@ -67,7 +72,8 @@ impl Fixture {
             accounts: vec![make_account("first"), make_account("second")],
         };
         std::fs::write(&config.genesis, network.genesis.to_json()).unwrap();
-        let mut fixture = Self { network, config, server: None, url: String::new(), _directory: directory };
+        let mut fixture =
+            Self { network, config, server: None, url: String::new(), private_url: None, _directory: directory };
         fixture.restart_gateway().await;
         fixture
     }
@@ -94,6 +100,7 @@ impl Fixture {
         }
         let (gateway, (sender, receiver)) = (Gateway::start(&self.config).await.unwrap(), oneshot::channel());
         self.url = format!("http://{}", gateway.local_addr().unwrap());
+        self.private_url = gateway.private_addr().unwrap().map(|address| format!("http://{address}"));
         self.server = Some((sender, tokio::spawn(gateway.serve(async { receiver.await.unwrap_or(()) }))));
     }
 

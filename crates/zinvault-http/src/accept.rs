@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::body::HttpBody;
+use axum::extract::ConnectInfo;
 use axum::http::{HeaderValue, Request, header};
 use axum::response::{IntoResponse, Response};
 use hyper::body::Incoming;
@@ -102,8 +103,8 @@ impl HttpServer {
                 () = shortage.report_periodically() => continue,
                 result = listener.accept() => result,
             };
-            let (socket, source) = match result {
-                Ok((socket, address)) => (socket, to_source(address.ip())),
+            let (socket, address, source) = match result {
+                Ok((socket, address)) => (socket, address, to_source(address.ip())),
                 Err(error) => {
                     // Other parts of the process may have taken the descriptors that idle connections can give back.
                     if matches!(Errno::from_io_error(&error), Some(Errno::MFILE | Errno::NFILE)) {
@@ -139,7 +140,7 @@ impl HttpServer {
             let handshake = run_handshake(MeteredSocket { socket, connection: connection.clone() });
             let (eviction, router) = (connection.eviction.clone(), router.clone());
             tasks.spawn(async move {
-                match eviction.run_until_cancelled(serve_connection(handshake, connection, router)).await {
+                match eviction.run_until_cancelled(serve_connection(handshake, address, connection, router)).await {
                     Some(Ok(())) => {}
                     Some(Err(error)) => tracing::trace!(%source, %error, "HTTP connection failed"),
                     None => tracing::debug!(%source, "closed an HTTP connection to serve others"),
@@ -189,11 +190,13 @@ fn compute_download_buffer_length(response: &Response) -> Option<usize> {
 
 async fn serve_connection<S: AsyncRead + AsyncWrite + Unpin>(
     handshake: impl Future<Output = io::Result<S>>,
+    address: SocketAddr,
     connection: Arc<Connection>,
     router: Router,
 ) -> io::Result<()> {
     let (stream, router) = (timeout(CONNECTION_TIMEOUT, handshake).await??, TowerToHyperService::new(router));
-    let handle_request = move |request: Request<Incoming>| {
+    let handle_request = move |mut request: Request<Incoming>| {
+        request.extensions_mut().insert(ConnectInfo(address));
         let (connection, is_safe_method) = (connection.clone(), request.method().is_safe());
         connection.start_request();
         let response = router.call(request.map(|body| RequestBody::new(body, connection.clone())));

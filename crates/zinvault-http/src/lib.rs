@@ -7,6 +7,7 @@ mod connections;
 mod integrity;
 mod memory;
 mod metering;
+mod process_metrics;
 pub mod quota;
 mod shortage_log;
 
@@ -25,6 +26,7 @@ pub use body::{convert_body_error, discard_body, read_body};
 pub use integrity::{DigestChecks, check_body_fields};
 pub use memory::{limit_arenas, release_memory_periodically};
 pub use metering::MeteredSocket;
+pub use process_metrics::ProcessCollector;
 
 /// A response body in the ledger's versioned encoding.
 pub struct Encoded<T>(pub T);

@@ -8,6 +8,8 @@ mod decryption;
 mod encryption;
 mod extract;
 mod forwarded_prefix;
+mod monitoring;
+mod observation;
 mod privacy;
 mod proofs;
 mod range;
@@ -27,7 +29,7 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::http::{Method, StatusCode, Uri};
-use axum::middleware::{from_fn, map_request};
+use axum::middleware::{from_fn, from_fn_with_state, map_request};
 use axum::routing::{get, post};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use zinvault_client::Client;
@@ -35,11 +37,16 @@ use zinvault_client::wire::{ErrorCode, WireError};
 use zinvault_http::check_body_fields;
 use zinvault_ledger::withholding::OrderKind;
 
+pub(crate) use self::monitoring::Exposure;
+use self::observation::{Api, observe_request};
+use crate::access_log::AccessLog;
 use crate::accounts::Accounts;
 use crate::activity::ActivityLog;
 use crate::admission::Quota;
 use crate::credentials::Credentials;
+use crate::metrics::RequestMetrics;
 use crate::renewal::RenewalService;
+use crate::shutdown::Shutdown;
 use crate::uploads::Uploads;
 
 /// Bounds the request bodies that are in memory. Further uploads are refused.
@@ -55,6 +62,9 @@ pub(crate) struct Services {
     pub uploads: Arc<Uploads>,
     pub renewal: RenewalService,
     pub activity: ActivityLog,
+    pub access_log: AccessLog,
+    pub shutdown: Shutdown,
+    request_metrics: RequestMetrics,
     recent_proofs: proofs::RecentProofs,
     buffer_quota: Arc<Quota>,
     verification_permits: Arc<Semaphore>,
@@ -71,6 +81,7 @@ impl Services {
         uploads: Arc<Uploads>,
         renewal: RenewalService,
         sites: sites::Sites,
+        access_log: AccessLog,
     ) -> Arc<Self> {
         Arc::new(Self {
             client,
@@ -79,6 +90,9 @@ impl Services {
             uploads,
             renewal,
             activity: ActivityLog::default(),
+            access_log,
+            shutdown: Shutdown::default(),
+            request_metrics: RequestMetrics::default(),
             recent_proofs: Default::default(),
             buffer_quota: Quota::new("receive buffer bytes", MAX_BUFFERED_BYTES),
             verification_permits: Arc::new(Semaphore::new(verify::MAX_CONCURRENT_VERIFICATIONS)),
@@ -89,7 +103,7 @@ impl Services {
 }
 
 /// Builds the router of the whole API.
-pub(crate) fn build_router(services: Arc<Services>) -> Router {
+pub(crate) fn build_router(services: Arc<Services>, exposure: Exposure) -> Router {
     Router::new()
         .route("/v1/files/{file_id}", get(read::get_file))
         .route("/v1/files/{file_id}/key", get(decryption::get_file_key))
@@ -98,11 +112,10 @@ pub(crate) fn build_router(services: Arc<Services>) -> Router {
         .route("/v1/account", get(status::get_account))
         .route("/v1/prices", get(status::get_prices))
         .route("/v1/status", get(status::get_gateway_status))
-        .route("/healthz", get("ok\n"))
-        .route("/readyz", get(async |services| status::get_gateway_status(services).await.map(|_| "ok\n")))
         .route("/v1/network", get(status::get_network_activity))
         .route("/v1/proofs/{chain_hash}", get(proofs::get_proof))
         .route("/v1/receipts/verify", post(verify::verify_receipt))
+        .merge(monitoring::build_router(exposure))
         .merge(assets::build_router())
         .route_layer(map_request(extract::check_empty_query))
         // The handlers below parse their queries, and refuse unknown and repeated keys.
@@ -118,7 +131,13 @@ pub(crate) fn build_router(services: Arc<Services>) -> Router {
         .fallback(reject_path)
         .layer(map_request(check_body_fields))
         .layer(map_request(bundle::take_form_type))
+        .layer(from_fn_with_state((services.clone(), Api::Http), observe_request))
         .with_state(services)
+}
+
+/// Builds the router of `private_listen`.
+pub(crate) fn build_private_router(services: Arc<Services>) -> Router {
+    monitoring::build_router(Exposure::Private).fallback(reject_path).with_state(services)
 }
 
 /// Takes one of `permits`, which the caller must not hold while it waits for its client. `activity` explains a refusal.

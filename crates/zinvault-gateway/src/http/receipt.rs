@@ -88,12 +88,20 @@ pub(super) async fn get_receipt(
     uri: Uri,
     headers: HeaderMap,
 ) -> Result<Response, WireError> {
-    let parameters: Parameters = parse_query(&uri)?;
+    let mut parameters: Parameters = parse_query(&uri)?;
+    let finding = services.shutdown.run_wait(Box::pin(find_receipt(&services, file_id, &parameters, &headers))).await;
+    let finding = match finding {
+        Some(finding) => finding,
+        None => {
+            parameters.wait_ms = 0;
+            Box::pin(find_receipt(&services, file_id, &parameters, &headers)).await
+        }
+    };
     let find_acceptance = |account_id: Option<AccountId>| {
         let is_selected = |upload: &Arc<Upload>| account_id.map_or(upload.is_pending(), |id| id == upload.account_id);
         services.uploads.list_uploads(&file_id).into_iter().rfind(is_selected)?.acceptance.get().copied()
     };
-    Ok(match find_receipt(&services, file_id, &parameters, &headers).await? {
+    Ok(match finding? {
         Finding::Receipt(receipt, durations) => {
             let acceptance = parameters.acceptance.then(|| find_acceptance(Some(receipt.entry().account_id))).flatten();
             let receipt = add_acceptance(&services, receipt, acceptance)?;

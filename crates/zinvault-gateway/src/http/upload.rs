@@ -91,7 +91,7 @@ pub(super) async fn post_file(
         listing_receiver.await.unwrap_or(Ok(true))?.then_some(receipt).ok_or_else(build_concurrent_write_error)
     };
     if let Some(deadline) = deadline
-        && let Ok(result) = tokio::time::timeout_at(deadline, wait_for_result).await
+        && let Some(Ok(result)) = services.shutdown.run_wait(tokio::time::timeout_at(deadline, wait_for_result)).await
     {
         let location = [(header::LOCATION, format!("/v1/files/{file_id}"))];
         let receipt = add_acceptance(&services, result?, has_acceptance.then_some(acceptance))?;

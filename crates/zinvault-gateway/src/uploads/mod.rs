@@ -43,6 +43,7 @@ use spooled_request::SpooledRequest;
 use crate::accounts::Accounts;
 use crate::admission::{Quota, Reservation};
 use crate::authorization::Grant;
+use crate::metrics::UploadMetrics;
 use crate::spool::{Failure, FailureStore, Spool, SpoolRecord, SpoolWriter, UploadAttributes, UploadHeader};
 use crate::tokens::budget::Budgets;
 
@@ -93,6 +94,7 @@ pub(crate) struct Uploads {
     pub spool_quota: Arc<Quota>,
     pub pending_names: PendingNames,
     pub read_cache: Arc<ReadCache>,
+    pub metrics: UploadMetrics,
     listed_names: ListedNames,
     bundle_receipts: BundleReceipts,
     client: Arc<Client>,
@@ -138,6 +140,7 @@ impl Uploads {
             spool_quota: Quota::new("spool bytes", limits.max_spool_bytes),
             pending_names: PendingNames::default(),
             read_cache: ReadCache::new(client.clone(), limits.max_cache_bytes),
+            metrics: UploadMetrics::default(),
             listed_names: ListedNames::new(),
             bundle_receipts: BundleReceipts::default(),
             client,
@@ -407,6 +410,7 @@ impl Uploads {
 
     /// Clients get the receipt only once the network also has the sender's write.
     async fn run_upload(self: Arc<Self>, mut task: Box<UploadTask>) {
+        let start_time = tokio::time::Instant::now();
         let settlement;
         if let Some(request) = &task.request {
             let start_time = std::time::Instant::now();
@@ -428,6 +432,7 @@ impl Uploads {
                 Err(error) => Box::pin(self.record_failure(task.upload.file_id, task.upload.account_id, error)).await,
             }
             settlement = charge.map(Charge::settle_budget);
+            self.metrics.record_result(result.is_ok(), start_time.elapsed());
             drop(task.pending_slot);
             self.registry.lock().finish_upload(task.upload.clone(), result);
         } else {

@@ -11,7 +11,12 @@ const EXPLANATIONS = {
   ],
   unauthorized: [
     "This access token is not known here.",
-    "Sign in with the whole token that your administrator gave you.",
+    "Sign in with the whole token that your administrator gave you. It may also have expired or been revoked.",
+  ],
+  forbidden: ["Your access token does not allow this.", "Nothing was stored or charged. Ask your administrator."],
+  budget_exceeded: [
+    "Your access token has used up its budget for this month.",
+    "Nothing was charged. Wait for the next month, or ask your administrator for another token.",
   ],
   insufficient_balance: [
     "The account has too few credits.",
@@ -86,7 +91,7 @@ export function createErrorNotice({ code, message }) {
   );
   if (message) {
     const details = createDetails("Details", createElement("p", {}, message));
-    notice.append(Object.assign(details, { open: code === "bad_request" }));
+    notice.append(Object.assign(details, { open: code === "bad_request" || code === "forbidden" }));
   }
   return notice;
 }

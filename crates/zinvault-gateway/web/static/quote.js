@@ -3,6 +3,7 @@
 import { fetchJson, listFiles } from "./api.js";
 import { formatSize } from "./format.js";
 import { computeStoredSize, hasPrivatePrefix } from "./private.js";
+import { lacksScope, session } from "./session.js";
 import { computeSha256 } from "./sha256.js";
 
 /** Upper bounds from "What it costs" in docs/catalog.md, in bytes. An entry's metadata is at most a content type. */
@@ -66,6 +67,10 @@ async function quoteStoredFile(file, path, isPrivate, prices, options) {
   if (path.split("/").some((component) => ["", ".", ".."].includes(component))) {
     return { price, objection: "Change the name or the folder: no part between slashes may be empty, “.” or “..”." };
   }
+  if (lacksScope("write")) return { price, objection: "Your access token does not allow storing files." };
+  if (!path.startsWith(session?.rights?.prefix ?? "")) {
+    return { price, objection: `Your access token allows only the folder “${session?.rights?.prefix}”.` };
+  }
   const page = await listFiles({ prefix: path, limit: "1" }, options).catch(() => null);
   const listedFile = page?.files.find((candidate) => candidate.path === path);
   const replaces = page ? (listedFile?.file_id ?? "none") : undefined;
@@ -84,7 +89,8 @@ async function quoteStoredFile(file, path, isPrivate, prices, options) {
   const questions = [
     file.size === 0 && "This file is empty, so its scan or export may have failed.",
     listedFile && "Another file has this name. Change the name to keep both in “My files”.",
-    !page && "It cannot be checked now whether another file has this name.",
+    !page && lacksScope("list") && "Your access token cannot see whether another file has this name.",
+    !page && !lacksScope("list") && "It cannot be checked now whether another file has this name.",
   ];
   return { price, question: questions.filter(Boolean).join(" "), replaces };
 }

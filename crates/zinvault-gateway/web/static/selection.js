@@ -7,7 +7,7 @@ import { registerFilePicker } from "./file-picker.js";
 import { formatCount, formatDate, formatSize } from "./format.js";
 import { computeMaxNamePrice, quoteFile } from "./quote.js";
 import { ResultArea } from "./result-area.js";
-import { refreshBalance, registerUnloadPrompt, session } from "./session.js";
+import { getRemainingBudget, refreshBalance, registerUnloadPrompt, session } from "./session.js";
 import { addUploads, uploadEvents, uploads } from "./upload-queue.js";
 
 /** @import { Prices } from "./api.js" */
@@ -161,6 +161,10 @@ function describeSelection(prices) {
     const title = `The account ${price > session.balance ? "cannot" : "may be unable to"} pay for all of this.`;
     elements.push(createNotice("warning", title, advice));
   }
+  if (price > getRemainingBudget()) {
+    const advice = `It has ${formatCount(getRemainingBudget(), "credit")} left. Remove files, or ask your administrator.`;
+    elements.push(createNotice("warning", "Your monthly budget does not cover all of this.", advice));
+  }
   if (readyFiles.length < selectedFiles.size) {
     const title = `${formatCount(selectedFiles.size - readyFiles.length, "file")} will be left out.`;
     elements.push(createNotice("warning", title, "See the notes above."));
@@ -191,6 +195,7 @@ function reviewSelection() {
   });
 }
 
+prefixInput.value = prefixInput.defaultValue = session?.rights?.prefix ?? "";
 prefixInput.addEventListener("input", reviewSelection);
 privateInput.addEventListener("change", () => {
   for (const file of selectedFiles) file.quotedPath = null;

@@ -5,7 +5,12 @@ import { createNotice, getElement } from "./dom.js";
 import { formatCount } from "./format.js";
 import { ResultArea } from "./result-area.js";
 
-/** @typedef {{token: string, accountId: string, balance: number, expiryWarning: string | null, encryptPrefixes?: string[]}} Session */
+/**
+ * @typedef {{name: string, scopes: string[], prefix: string, encrypt: boolean, monthly_budget: number | null,
+ *   spent: number | null}} Rights
+ * @typedef {{token: string, accountId: string, balance: number, expiryWarning: string | null, rights?: Rights,
+ *   encryptPrefixes?: string[]}} Session
+ */
 
 const STORAGE_KEY = "session";
 
@@ -21,21 +26,38 @@ export const session = JSON.parse(sessionStorage.getItem(STORAGE_KEY) ?? "null")
  */
 async function fetchSession(token) {
   if (!/^[ -~]+$/.test(token)) throw new ApiError("unauthorized", "a token consists of printable ASCII characters");
-  /** @type {{account_id: string, balance: number, expiry_warning: string | null, encrypt_prefixes: string[]}} */
+  /** @type {{account_id: string, balance: number, expiry_warning: string | null, token: Rights,
+   *   encrypt_prefixes: string[]}} */
   const account = await fetchJson("v1/account", { token });
-  return {
-    token,
-    accountId: account.account_id,
-    balance: account.balance,
-    expiryWarning: account.expiry_warning,
-    encryptPrefixes: account.encrypt_prefixes,
-  };
+  const { account_id: accountId, balance, expiry_warning: expiryWarning, token: rights } = account;
+  return { token, accountId, balance, expiryWarning, rights, encryptPrefixes: account.encrypt_prefixes };
+}
+
+/**
+ * Returns whose uploads the browser's storage keeps for a session. Clerks may share an account and a browser.
+ * The tokens of the gateway's configuration, whose names have brackets, share those of their account.
+ * @param {Session} session
+ */
+export function getOwnerId({ accountId, rights }) {
+  return !rights || rights.name.includes("[") ? accountId : `${accountId}/${rights.name}`;
+}
+
+/** Returns what the token may still spend in this month. */
+export function getRemainingBudget() {
+  return Math.max(0, (session?.rights?.monthly_budget ?? Infinity) - (session?.rights?.spent ?? 0));
+}
+
+/** @param {string} scope */
+export function lacksScope(scope) {
+  return session?.rights?.scopes.includes(scope) === false;
 }
 
 function showAccount() {
   if (!session) return;
   const text = `Account ${session.accountId.slice(0, 8)} · ${formatCount(session.balance, "credit")}`;
-  getElement("account-summary", HTMLElement).textContent = text;
+  const budget = getRemainingBudget();
+  const budgetText = budget < Infinity ? ` · ${formatCount(budget, "credit")} left in your monthly budget` : "";
+  getElement("account-summary", HTMLElement).textContent = text + budgetText;
   const advice = `Tell your administrator: ${session.expiryWarning}.`;
   const notices = session.expiryWarning ? [createNotice("warning", "Some files may need renewal.", advice)] : [];
   getElement("account-warning", HTMLElement).replaceChildren(...notices);

@@ -2,7 +2,7 @@
 
 import { ApiError, hasErrorCode, receiveBody, runConcurrently, sendFile, sendRequest, sleep } from "./api.js";
 import { toApiError } from "./errors.js";
-import { refreshBalance, session } from "./session.js";
+import { getOwnerId, refreshBalance, session } from "./session.js";
 import { accessStore } from "./upload-database.js";
 
 /**
@@ -88,7 +88,7 @@ export function enqueueUpload(upload) {
  * @param {{path: string, file: File, quote: import("./quote.js").Quote}[]} files At least one.
  */
 export async function addUploads(files) {
-  const [accountId, timeMs] = [session?.accountId ?? "", Date.now()];
+  const [accountId, timeMs] = [session ? getOwnerId(session) : "", Date.now()];
   /** @type {Upload[]} */
   const newUploads = files.map(({ path, file, quote }, index) => ({
     // The page of an earlier release, which would store the file in public, does not read a key with a string there.
@@ -195,7 +195,8 @@ async function pollReceipt(upload, token) {
  * @param {import("./session.js").Session} session
  * @param {(upload: Upload) => void} handleChange Called for each upload that is added, changed or removed.
  */
-export async function runQueue({ accountId, token }, handleChange) {
+export async function runQueue(session, handleChange) {
+  const [accountId, token] = [getOwnerId(session), session.token];
   reportChange = handleChange;
   const keyRange = IDBKeyRange.bound([accountId], [accountId, []]);
   /** @type {Upload[]} */

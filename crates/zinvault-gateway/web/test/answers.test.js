@@ -166,3 +166,35 @@ test("a file's page shows what its operators declare, as text", async (context) 
   assert.equal(await page.getByRole("main").locator("img").count(), 0);
   await checkLayout(page, "declarations");
 });
+
+test("a limited token stores in its folder and within its budget", async (context) => {
+  const [program, ...options] = cluster.gateways[0].command;
+  /** @type {(name: string, ...limits: string[]) => string} */
+  const createToken = (name, ...limits) => {
+    const command = ["gateway", "token", "create", name, ...limits, "--account", owner.account_id, "--json"];
+    return JSON.parse(execFileSync(program, [...command, "--config", options.at(-1)], { encoding: "utf8" })).token;
+  };
+  const prices = await callGateway("prices", owner.token);
+  const budget = `--budget=${Math.floor(1.5 * prices.price_per_file)}`;
+  const page = await openPage(context, createToken("anna", "--scopes=list,write", "--prefix=anna", budget));
+  await waitForText(page, "left in your monthly budget");
+  await selectFile(page, "motion.pdf", randomBytes(100));
+  await page.getByLabel("Folder in").fill("bob");
+  await waitForText(page, "allows only the folder “anna/”");
+  await page.getByLabel("Folder in").fill("anna");
+  await clickButton(page, "Store 1 file publicly");
+  await waitForText(page, "1 of 1 file saved.");
+  await selectFile(page, "reply.pdf", randomBytes(100));
+  await waitForText(page, "Your monthly budget does not cover all of this.");
+  await clickButton(page, "Store 1 file publicly");
+  await waitForText(page, "has used up its budget for this month");
+  await clickLink(page, "My files");
+  await waitForText(page, "anna/motion.pdf");
+  await assertNoText(page, "term.pdf");
+
+  const readerPage = await openPage(context, createToken("reader", "--scopes=read"));
+  await chooseFiles(readerPage, "Choose files", { "motion.pdf": randomBytes(100) });
+  await waitForText(readerPage, "Your access token does not allow storing files.");
+  await clickLink(readerPage, "My files");
+  await waitForText(readerPage, "Your access token does not allow this.");
+});

@@ -56,6 +56,7 @@ class TlsGateway:
         self.command = [*command[:-1], self.config_path, "--json"]
         config = re.sub(r'listen = ".*"', 'listen = "127.0.0.1:0"', Path(command[-1]).read_text())
         config = re.sub(r'data_dir = ".*"', f'data_dir = "{fixture.directory / name}"', config)
+        config = config.replace("[limits]\n", f"[limits]\nmax_stop_wait_ms = {1000 * TIMEOUT_S}\n")
         if max_spool_bytes:
             config = re.sub(r"max_spool_bytes = .*", f"max_spool_bytes = {max_spool_bytes}", config)
         tls = f'[tls]\ncertificate_file = "{fixture.certificate}"\nkey_file = "{fixture.directory / "tls.key"}"\n'

@@ -5,6 +5,7 @@ import traceback
 from concurrent.futures import ThreadPoolExecutor
 
 import object_checks
+import operation_checks
 import order_checks
 import outage_checks
 import private_checks
@@ -30,7 +31,9 @@ def run_checks(fixture, modules, name_part):
 def main(cluster_path, name_part=""):
     with Fixture(cluster_path) as fixture:
         results = run_checks(
-            fixture, [object_checks, order_checks, private_checks, request_checks, token_checks, tool_checks], name_part
+            fixture,
+            [object_checks, operation_checks, order_checks, private_checks, request_checks, token_checks, tool_checks],
+            name_part,
         )
         for name in [name for name in vars(outage_checks) if name.startswith("check_") and name_part in name]:
             results += run_checks(fixture, [outage_checks], name)

@@ -211,6 +211,5 @@ def check_token_budget_is_exact_under_concurrency_and_crashes(fixture: Fixture) 
     spent = token.get_listed_state()["spent"]
     assert 6 * file_price < spent <= budget
     assert json.loads(token.run_curl("/v1/account")[1])["token"]["spent"] == spent
-    paid = first_balance - fixture.run_zinvault("balance", account=BUDGET_ACCOUNT)[0]["balance"]
-    assert spent == paid, (spent, paid, fixture.run_zinvault("statement", account=BUDGET_ACCOUNT))
+    wait_until(lambda: fixture.run_zinvault("balance", account=BUDGET_ACCOUNT)[0]["balance"] == first_balance - spent)
     assert token.credentials[1] not in (fixture.directory / "budget" / "tokens.json").read_text()

@@ -13,6 +13,7 @@ use super::keys::build_path;
 use super::to_s3_error;
 use crate::authorization::{Caller, Grant};
 use crate::http::Services;
+use crate::http::observation::Observation;
 use crate::tokens::Scope;
 
 /// Gives `s3s` the secrets with which it checks signatures.
@@ -55,19 +56,27 @@ fn authorize_operation(caller: &Caller, operation: &str, path: &[u8]) -> Result<
     }
 }
 
-/// Finds the token of a request whose signature `s3s` has verified.
-pub(super) fn find_caller(services: &Services, context: &S3AccessContext<'_>) -> S3Result<Caller> {
+fn get_path(context: &S3AccessContext<'_>) -> Vec<u8> {
+    match context.s3_path() {
+        S3Path::Root => Vec::new(),
+        S3Path::Bucket { bucket } => build_path(bucket, ""),
+        S3Path::Object { bucket, key } => build_path(bucket, key),
+    }
+}
+
+/// Finds the token of a request whose signature `s3s` has verified, and names it in the access log.
+pub(super) fn find_caller(services: &Services, context: &mut S3AccessContext<'_>) -> S3Result<Caller> {
     let credentials = context.credentials().ok_or_else(|| s3_error!(AccessDenied, "the request is not signed"))?;
-    services.credentials.find_by_access_key(&credentials.access_key).map(|(caller, _)| caller).map_err(to_s3_error)
+    let (caller, _) = services.credentials.find_by_access_key(&credentials.access_key).map_err(to_s3_error)?;
+    if let Some(observation) = context.extensions_mut().remove::<Arc<Observation>>() {
+        observation.describe_request(context.s3_op().name(), &get_path(context), Some(&caller));
+    }
+    Ok(caller)
 }
 
 /// Adds the [`Grant`] for the request to its extensions.
 pub(super) fn authorize_request(caller: &Caller, context: &mut S3AccessContext<'_>) -> S3Result {
-    let path = match context.s3_path() {
-        S3Path::Root => Vec::new(),
-        S3Path::Bucket { bucket } => build_path(bucket, ""),
-        S3Path::Object { bucket, key } => build_path(bucket, key),
-    };
+    let path = get_path(context);
     let grant = authorize_operation(caller, context.s3_op().name(), &path).map_err(to_s3_error)?;
     context.extensions_mut().insert(grant);
     Ok(())

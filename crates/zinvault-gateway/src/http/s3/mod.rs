@@ -30,6 +30,7 @@ use axum::Router;
 use axum::body::HttpBody;
 use axum::extract::Request;
 use axum::http::{HeaderValue, StatusCode, header};
+use axum::middleware::from_fn_with_state;
 use axum::response::{IntoResponse, Response};
 use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{S3Error, S3ErrorCode};
@@ -39,6 +40,7 @@ pub(crate) use self::addressing::Domains;
 use self::part_store::PartStore;
 use self::session::PathLocks;
 use super::Services;
+use super::observation::{Api, observe_request};
 
 /// What all S3 requests share.
 #[derive(Clone)]
@@ -63,7 +65,8 @@ impl Backend {
         builder.set_access(parameters::AccessCheck(self.services.clone()));
         builder.set_host(self.domains.clone());
         let service = builder.build();
-        Router::new().fallback(move |request| handle_request(service, request))
+        let observer = from_fn_with_state((self.services.clone(), Api::S3), observe_request);
+        Router::new().fallback(move |request| handle_request(service, request)).layer(observer)
     }
 }
 
@@ -84,6 +87,12 @@ async fn handle_request(service: S3Service, request: Request) -> Response {
     response.headers_mut().insert(header::CONTENT_SECURITY_POLICY, HeaderValue::from_static("script-src 'none'"));
     response.headers_mut().insert(header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
     response
+}
+
+/// Builds the response to a request that is refused before `s3s` sees it.
+pub(super) fn build_error_response(error: WireError) -> Response {
+    let status = error.code.to_status();
+    to_s3_error(error).to_http_response().map_or_else(|_| status.into_response(), response::convert_response)
 }
 
 fn to_s3_error(error: impl Into<WireError>) -> S3Error {

@@ -31,7 +31,7 @@ enum Command {
     Token(token::Command),
 }
 
-/// Serves until SIGINT or SIGTERM.
+/// Serves until SIGINT or SIGTERM. A second signal does not wait for the requests in progress.
 pub fn run(arguments: Arguments, output: Output) -> Result<()> {
     if let Some(Command::Token(command)) = arguments.command {
         return command.run(output);
@@ -49,8 +49,17 @@ pub fn run(arguments: Arguments, output: Output) -> Result<()> {
         let (url, s3_url) = (format_url(gateway.local_addr()?), gateway.s3_addr()?.map(format_url));
         let text =
             s3_url.iter().fold(format!("listening on {url}"), |text, url| format!("{text}, and for S3 on {url}"));
-        output.print_result(&serde_json::json!({"url": url, "s3_url": s3_url}), text)?;
-        gateway.serve(shutdown).await;
-        Ok(())
+        let private_url = gateway.private_addr()?.map(|address| format!("http://{address}"));
+        output.print_result(&serde_json::json!({"url": url, "s3_url": s3_url, "private_url": private_url}), text)?;
+        let first_signal = listen_for_shutdown()?;
+        let second_signal = async {
+            first_signal.await;
+            listen_for_shutdown()?.await;
+            Ok(())
+        };
+        tokio::select! {
+            () = gateway.serve(shutdown) => Ok(()),
+            result = second_signal => result,
+        }
     })
 }

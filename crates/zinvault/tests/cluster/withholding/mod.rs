@@ -153,7 +153,8 @@ fn account_withholds_its_own_deals_and_the_treasury_all() {
         matches!(call_node(&devnet, isolated_index, &request), Ok(SegmentResponse::Segment(_)))
     });
     for _ in 0..20 {
-        assert_eq!(devnet.build_get(&format!("/v1/files/{file_id}")).send().unwrap().status(), 451);
+        let response = devnet.build_get(&format!("/v1/files/{file_id}")).send().unwrap();
+        assert_eq!(response.status(), 451, "{:.300}", response.text().unwrap());
     }
     // The gateway remembers the order when only that holder answers.
     let signal_others =
