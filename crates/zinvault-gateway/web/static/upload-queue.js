@@ -88,7 +88,7 @@ export function enqueueUpload(upload) {
  * @param {{path: string, file: File, quote: import("./quote.js").Quote}[]} files At least one.
  */
 export async function addUploads(files) {
-  const [accountId, timeMs] = [session ? getOwnerId(session) : "", Date.now()];
+  const [ownerId, timeMs] = [session ? getOwnerId(session) : "", Date.now()];
   /** @type {Upload[]} */
   const newUploads = files.map(({ path, file, quote }, index) => ({
     // The page of an earlier release, which would store the file in public, does not read a key with a string there.
@@ -174,7 +174,11 @@ async function sendUpload(upload, token) {
 async function pollReceipt(upload, token) {
   if (upload.status.state !== "pending") return;
   const { fileId, nameId } = upload.status;
-  const query = new URLSearchParams({ account_id: upload.key[0], latest: "true", ...(nameId && { name_id: nameId }) });
+  const query = new URLSearchParams({
+    account_id: session?.accountId ?? "",
+    latest: "true",
+    ...(nameId && { name_id: nameId }),
+  });
   try {
     const response = await sendRequest(`v1/files/${fileId}/receipt?${query}`, { token });
     // The receipt stays text, because parsing rounds integers above 2^53.
@@ -196,7 +200,7 @@ async function pollReceipt(upload, token) {
  * @param {(upload: Upload) => void} handleChange Called for each upload that is added, changed or removed.
  */
 export async function runQueue(session, handleChange) {
-  const [accountId, token] = [getOwnerId(session), session.token];
+  const [ownerId, token] = [getOwnerId(session), session.token];
   reportChange = handleChange;
   const keyRange = IDBKeyRange.bound([accountId], [accountId, []]);
   /** @type {Upload[]} */
