@@ -15,6 +15,8 @@ use crate::{AccountKey, Client, ClientError, FileReader};
 
 /// The most files whose access [`refresh_known_orders`] checks in one interval.
 const REFRESH_BATCH_LENGTH: usize = 32;
+/// The production profile's time unit. A shorter one does not make a busy node answer sooner.
+const MIN_REFUSAL_WAIT: Duration = Duration::from_secs(10);
 
 /// Checks the files with known orders in rotation, so that an outage finds a recent verdict. It never returns.
 pub(crate) async fn refresh_known_orders(client: Weak<Client>, interval: Duration) {
@@ -71,9 +73,13 @@ impl Client {
     /// Fails if every unexpired deal for the file is withheld, and none belongs to `reader_id`.
     ///
     /// If the ledger does not answer within a time unit, the last proven orders apply, since one holder alone must
-    /// suffice for a read.
+    /// suffice for a read. If they would refuse it, the ledger gets [`MIN_REFUSAL_WAIT`].
     pub async fn check_read_access(&self, file_id: FileId, reader_id: Option<AccountId>) -> Result<(), ClientError> {
-        let status = tokio::time::timeout(self.network().time_unit(), self.get_order_status(file_id, None)).await;
+        let (time_unit, mut query) = (self.network().time_unit(), Box::pin(self.get_order_status(file_id, None)));
+        let mut status = tokio::time::timeout(time_unit, &mut query).await;
+        if status.is_err() && self.check_known_orders(file_id, reader_id).boxed().await.is_err() {
+            status = tokio::time::timeout(MIN_REFUSAL_WAIT.saturating_sub(time_unit), query).await;
+        }
         match status {
             Ok(Ok(status)) if status.has_withheld_deals => {
                 Box::pin(self.find_readable_deal(file_id, reader_id, &status)).await

@@ -181,6 +181,7 @@ impl Uploads {
 
     async fn run_bundle(self: Arc<Self>, mut task: Box<BundleTask>) {
         let (bundle_id, account_id) = (task.upload.file_id, task.upload.account_id);
+        let start_time = tokio::time::Instant::now();
         if let Some(earlier_upload) = task.earlier_upload.take() {
             task.bundle_upload.group.release_reservation();
             earlier_upload.result.wait().await;
@@ -196,6 +197,7 @@ impl Uploads {
         task.bundle_upload.group.release_reservation();
         let settlement = task.budget.take().map(|budget| budget.settle_price(charge));
         let result = result.map_err(convert_error);
+        self.metrics.record_result(result.is_ok(), start_time.elapsed());
         match &result {
             Ok(receipt) => drop(self.bundle_receipts.0.lock().insert(bundle_id, receipt.clone())),
             Err(error) => self.record_failure(bundle_id, account_id, error).await,

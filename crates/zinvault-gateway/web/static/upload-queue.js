@@ -12,7 +12,7 @@ import { accessStore } from "./upload-database.js";
  *   | {state: "pending", fileId: string, nameId?: string, progress: import("./api.js").Progress}
  *   | {state: "saved", fileId: string, recordedAt: string, receiptText: string}
  *   | {state: "failed", code: string, message: string}} UploadStatus
- * @typedef {[accountId: string, ...timeMsAndIndex: (string | number)[]]} UploadKey
+ * @typedef {[ownerId: string, ...timeMsAndIndex: (string | number)[]]} UploadKey
  * @typedef {{key: UploadKey, path: string, size: number, replaces?: string, isPrivate?: boolean,
  *   status: UploadStatus}} Upload
  */
@@ -92,7 +92,7 @@ export async function addUploads(files) {
   /** @type {Upload[]} */
   const newUploads = files.map(({ path, file, quote }, index) => ({
     // The page of an earlier release, which would store the file in public, does not read a key with a string there.
-    key: [accountId, quote.isPrivate ? String(timeMs) : timeMs, index],
+    key: [ownerId, quote.isPrivate ? String(timeMs) : timeMs, index],
     path,
     size: file.size,
     replaces: quote.replaces,
@@ -202,7 +202,7 @@ async function pollReceipt(upload, token) {
 export async function runQueue(session, handleChange) {
   const [ownerId, token] = [getOwnerId(session), session.token];
   reportChange = handleChange;
-  const keyRange = IDBKeyRange.bound([accountId], [accountId, []]);
+  const keyRange = IDBKeyRange.bound([ownerId], [ownerId, []]);
   /** @type {Upload[]} */
   const storedUploads = (await accessStore("uploads", (store) => store.getAll(keyRange))) ?? [];
   for (const upload of storedUploads) {

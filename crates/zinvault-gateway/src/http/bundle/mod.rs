@@ -152,7 +152,9 @@ async fn wait_for_upload(
     deadline: Instant,
 ) -> Option<Response> {
     let bundle = upload.bundle.get()?.upgrade()?;
-    timeout_at(deadline, upload.result.wait()).await.err()?;
+    if let Some(Ok(_)) = services.shutdown.run_wait(timeout_at(deadline, upload.result.wait())).await {
+        return None;
+    }
     let acceptance = upload.acceptance.get().and_then(|acceptance| sign_acceptance(services, *acceptance));
     let Json(mut body) = build_pending_body(upload.file_id, upload.get_progress(), acceptance);
     let visible_bundle = if may_see_paths(caller, &bundle) { &bundle } else { &bundle.without_paths() };
