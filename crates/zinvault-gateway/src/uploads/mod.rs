@@ -410,7 +410,6 @@ impl Uploads {
 
     /// Clients get the receipt only once the network also has the sender's write.
     async fn run_upload(self: Arc<Self>, mut task: Box<UploadTask>) {
-        let start_time = tokio::time::Instant::now();
         let settlement;
         if let Some(request) = &task.request {
             let start_time = std::time::Instant::now();
