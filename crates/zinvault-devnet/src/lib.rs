@@ -8,7 +8,7 @@ pub mod probe;
 pub mod processes;
 mod settings;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -71,6 +71,14 @@ impl Definition {
             .with_context(|| format!("cannot write {}", path.display()))?;
         Ok(definition)
     }
+}
+
+/// Describes the network that was created in `directory`, whether or not it runs.
+pub fn read_created_cluster(directory: &Path) -> Result<Cluster> {
+    let layout = Layout::new(directory)?;
+    let definition = Definition::read_file(&layout)?.with_context(|| format!("{directory:?} holds no network"))?;
+    let mut cluster = definition.cluster;
+    cluster.relocate_paths(layout.directory()).map(|()| cluster)
 }
 
 /// Prints one result, which it gets as JSON and as text.

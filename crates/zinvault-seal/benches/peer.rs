@@ -2,6 +2,8 @@
 //!
 //! Our times include key derivation, and for encoding the leaf hashes. Samples are short and interleaved, and each
 //! figure is a median, so load on the machine affects all contestants alike.
+//!
+//! With the arguments `THREAD_COUNT ROUND_COUNT`, it prints only the sealing rate of that many threads together.
 
 use std::collections::BTreeMap;
 use std::hint::black_box;
@@ -91,14 +93,14 @@ fn measure_content(samples: &mut Samples, file: &[u8]) {
 }
 
 /// Seals one large buffer with threads that take 256 KiB at a time.
-fn measure_threads(samples: &mut Samples, chunks: &mut [Chunk], thread_count: usize) {
+fn measure_threads(samples: &mut Samples, chunks: &mut [Chunk], thread_count: usize, round_count: u32) {
     samples.measure(&format!("encode/threads-{thread_count}"), size_of_val(chunks), || {
         let jobs = Mutex::new(chunks.chunks_mut(256));
         std::thread::scope(|scope| {
             for _ in 0..thread_count {
                 scope.spawn(|| {
                     for job in std::iter::from_fn(|| jobs.lock().unwrap().next()) {
-                        black_box(seal_runs(&mut build_runs(job, usize::MAX), 1));
+                        black_box(seal_runs(&mut build_runs(job, usize::MAX), round_count));
                     }
                 });
             }
@@ -108,6 +110,11 @@ fn measure_threads(samples: &mut Samples, chunks: &mut [Chunk], thread_count: us
 
 fn main() {
     let mut samples = Samples::default();
+    let mut chunks = pad_to_chunks(&generate_bytes(SAMPLE_COUNT, 128 << 20));
+    if let [thread_count, round_count] = Vec::from_iter(std::env::args().filter_map(|it| it.parse::<u32>().ok()))[..] {
+        (0..3).for_each(|_| measure_threads(&mut samples, &mut chunks, thread_count as usize, round_count));
+        return samples.compute_medians().values().for_each(|rate| println!("{rate:.1} MB/s"));
+    }
     for seed in 0..SAMPLE_COUNT {
         let plaintext = generate_bytes(seed, SAMPLE_LENGTH);
         measure_peer(&mut samples, &plaintext);
@@ -115,9 +122,8 @@ fn main() {
         measure_kernels(&mut samples, &plaintext, 1, "/1-kib-files");
         measure_content(&mut samples, &generate_bytes(seed, SEGMENT_LENGTH));
     }
-    let mut chunks = pad_to_chunks(&generate_bytes(SAMPLE_COUNT, 128 << 20));
     for thread_count in [1, SCALING_THREAD_COUNT].repeat(3) {
-        measure_threads(&mut samples, &mut chunks, thread_count);
+        measure_threads(&mut samples, &mut chunks, thread_count, 1);
     }
 
     let rates = samples.compute_medians();

@@ -6,6 +6,7 @@ mod holdings;
 mod model;
 mod parity;
 mod records;
+mod stored_archive;
 
 use zinvault_seal::merkle::Accumulator;
 
@@ -14,6 +15,7 @@ pub use self::chain::TestChain;
 pub use self::holdings::Holdings;
 pub use self::model::ModelNetwork;
 pub use self::parity::{derive_shard_digests, protect_closed_volumes};
+pub use self::stored_archive::{STORED_ARCHIVE_HEIGHT, SealedCopy, plan_stored_archive};
 use crate::batch::VerifiedBatch;
 use crate::chunk_proof::ReplicaVersion;
 use crate::codec::hash_value;
@@ -26,6 +28,7 @@ use crate::operator::OperatorProfile;
 use crate::parameters::Parameters;
 use crate::state::State;
 use crate::transition::open_first_volumes;
+use crate::volume::Volume;
 
 /// The balance of each account in [`build_genesis`].
 pub const INITIAL_BALANCE: Credits = 1 << 48;
@@ -125,34 +128,21 @@ pub fn build_state_with_full_volumes(genesis: &Genesis, volume_count: usize) -> 
 pub fn build_state_with_assigned_volumes(genesis: &Genesis, volume_count: usize, max_assigned_count: usize) -> State {
     const MEAN_FILE_BYTES: u64 = 400_000;
 
-    let mut state = State::from_genesis(genesis).expect("the genesis document is valid");
+    let state = State::from_genesis(genesis).expect("the genesis document is valid");
     let volume_bytes = genesis.parameters.volume_bytes;
     let (deal_count, chunk_count) = (volume_bytes.div_ceil(MEAN_FILE_BYTES), volume_bytes / CHUNK_BYTES);
-    let mut remaining_count = volume_count.min(max_assigned_count);
-    while remaining_count > 0 {
-        let open_volumes: Vec<_> = state.list_open_volumes().take(remaining_count).cloned().collect();
-        assert!(!open_volumes.is_empty(), "the founders lack capacity for {remaining_count} more volumes");
-        remaining_count -= open_volumes.len();
-        for mut volume in open_volumes {
-            let get_node = |_| Ok::<_, std::convert::Infallible>(hash_value("test-deals", &volume.id));
-            let Ok(accumulator) = Accumulator::from_nodes(deal_count, get_node);
-            let prefix =
-                VolumePrefix { deal_root: accumulator.compute_root(), deal_count: deal_count as u32, chunk_count };
-            (volume.accumulator, volume.prefix, volume.saved_prefix) = (accumulator, prefix, prefix);
-            volume.closed_height = Some(1);
-            volume.expires_at_ms = genesis.timestamp_ms + genesis.parameters.retention_ms;
-            for replica in &mut volume.replicas {
-                let replica_root = hash_value("test-replica", &(volume.id, replica.operator_id));
-                replica.version = ReplicaVersion { replica_root, sealed_chunk_count: chunk_count, prefix };
-            }
-            state.put_volume(volume);
-        }
-        state = open_first_volumes(state);
-    }
+    let mut state = close_open_volumes(state, volume_count.min(max_assigned_count), |volume, _| {
+        let get_node = |_| Ok::<_, std::convert::Infallible>(hash_value("test-deals", &volume.id));
+        let Ok(accumulator) = Accumulator::from_nodes(deal_count, get_node);
+        volume.prefix =
+            VolumePrefix { deal_root: accumulator.compute_root(), deal_count: deal_count as u32, chunk_count };
+        volume.accumulator = accumulator;
+        volume.expires_at_ms = genesis.timestamp_ms + genesis.parameters.retention_ms;
+    });
     let full_volumes = state.list_volumes().filter(|volume| !volume.is_founding() && volume.prefix.deal_count > 0);
     let templates = Vec::from_iter(full_volumes.cloned());
     for template in templates.iter().cycle().take(volume_count.saturating_sub(max_assigned_count)) {
-        state.put_volume(crate::volume::Volume { id: state.next_volume_id(), ..template.clone() });
+        state.put_volume(Volume { id: state.next_volume_id(), ..template.clone() });
         state.globals.volume_count += 1;
     }
     let prefix = state.constants.founding_deals.prefix;
@@ -167,6 +157,28 @@ pub fn build_state_with_assigned_volumes(genesis: &Genesis, volume_count: usize,
     state
 }
 
+/// Closes `volume_count` volumes, as they open, with the deals that `add_deals` gives them and with random roots.
+fn close_open_volumes(mut state: State, volume_count: usize, add_deals: impl Fn(&mut Volume, &State)) -> State {
+    let mut remaining_count = volume_count;
+    while remaining_count > 0 {
+        let open_volumes: Vec<_> = state.list_open_volumes().take(remaining_count).cloned().collect();
+        assert!(!open_volumes.is_empty(), "the founders lack capacity for {remaining_count} more volumes");
+        remaining_count -= open_volumes.len();
+        for mut volume in open_volumes {
+            add_deals(&mut volume, &state);
+            let prefix = volume.prefix;
+            (volume.saved_prefix, volume.closed_height) = (prefix, Some(1));
+            for replica in &mut volume.replicas {
+                let replica_root = hash_value("test-replica", &(volume.id, replica.operator_id));
+                replica.version = ReplicaVersion { replica_root, sealed_chunk_count: prefix.chunk_count, prefix };
+            }
+            state.put_volume(volume);
+        }
+        state = open_first_volumes(state);
+    }
+    state
+}
+
 /// Lists the obligations that a scheduled audit of the operator would open at the tip of `state`.
 pub fn list_scheduled_obligations(state: &State, operator_id: OperatorId) -> Vec<crate::obligation::Obligation> {
     let mut transition = crate::transition::Transition::new(state);
@@ -175,7 +187,7 @@ pub fn list_scheduled_obligations(state: &State, operator_id: OperatorId) -> Vec
 }
 
 /// Replaces a volume of `state` without regard to the rules.
-pub fn replace_volume(state: &mut State, volume: crate::volume::Volume) {
+pub fn replace_volume(state: &mut State, volume: Volume) {
     state.put_volume(volume);
 }
 

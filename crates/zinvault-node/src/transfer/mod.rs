@@ -15,6 +15,7 @@ pub(crate) mod tests;
 mod window;
 
 pub use messages::Refusal;
+pub use parity::encode_stripe;
 pub(crate) use parity::{Encoder, serve_stripes};
 pub use request::PeerError;
 pub(crate) use request::send_request;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use zinvault_ledger::codec::hash_value;
 use zinvault_ledger::ids::{FileId, VolumeId};
 
-use super::{FileIndex, FileKey};
+use super::{FileIndex, FileKey, IndexEntry};
 use crate::durable::ignore_not_found;
 
 /// The deals between two of a node's flushes, at 2,000 uploads a minute.
@@ -35,6 +35,31 @@ pub fn fill_index(directory: &Path, volumes: &[(VolumeId, u32)]) -> crate::Store
     }
     index.flush()?;
     index.compact(|| false)
+}
+
+/// Adds one run of `entry_count` entries with uniform keys, in volumes that no ledger has. It needs no merge.
+pub fn pad_index(index: &FileIndex, entry_count: u64) -> crate::StoreResult<()> {
+    const BUCKET_ENTRY_COUNT: u64 = 1 << 16;
+
+    if entry_count == 0 {
+        return Ok(());
+    }
+    // The keys of each bucket are independent, so a page is as far from its interpolated position as in a real run.
+    let bucket_width = u64::MAX / entry_count.div_ceil(BUCKET_ENTRY_COUNT);
+    let generate_bucket = |first_index: u64| {
+        let first_key = first_index / BUCKET_ENTRY_COUNT * bucket_width;
+        let mut bytes = vec![0; 8 * BUCKET_ENTRY_COUNT.min(entry_count - first_index) as usize];
+        blake3::Hasher::new().update(&first_index.to_le_bytes()).finalize_xof().fill(&mut bytes);
+        let offsets = bytes.as_chunks().0.iter().map(|it| u64::from_le_bytes(*it).carrying_mul(bucket_width, 0).1);
+        let mut keys = Vec::from_iter(offsets.map(|offset| first_key + offset));
+        keys.sort_unstable();
+        (0..)
+            .zip(keys)
+            .map(|(deal_index, key)| Ok(IndexEntry { key: FileKey(key), volume_id: VolumeId::MAX, deal_index }))
+    };
+    let run = index.create_run((0..entry_count).step_by(BUCKET_ENTRY_COUNT as usize).flat_map(generate_bucket))?;
+    index.contents.write().runs.push(run);
+    index.flush()
 }
 
 /// Drops the synced files under `directory`, at any depth, from the page cache.

@@ -20,7 +20,7 @@ use zinvault_ledger::Hash;
 use zinvault_ledger::batch::{Batch, VerifiedBatch};
 use zinvault_ledger::certificate::{BlockRef, Certificate, PrecommitGroup, VoteKind, compute_vote_digest};
 use zinvault_ledger::genesis::Genesis;
-use zinvault_ledger::header::WitnessProof;
+use zinvault_ledger::header::{SignedHeader, WitnessProof};
 use zinvault_ledger::light::FinalityProof;
 use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::records::{AuditAnswer, KeyedDeal, OperatorAction, SealRecord};
@@ -41,6 +41,21 @@ pub const AVERAGE_DEAL_COUNT: usize = 333;
 pub const BLOCKS_ABOVE_SNAPSHOT: u64 = 63;
 /// A lone producer's tickets are due late, so the chain starts early enough to keep all timestamps in the past.
 const GENESIS_AGE_MS: u64 = 365 * 86_400_000;
+
+/// What a node keeps of the blocks up to its snapshot.
+pub struct PrunedChain {
+    pub headers: Vec<SignedHeader>,
+    proofs: Vec<Arc<FinalityProof>>,
+    pub snapshot: Arc<Snapshot>,
+}
+
+impl PrunedChain {
+    pub fn write_to(&self, store: &ChainStore) -> Result<()> {
+        self.headers.iter().try_for_each(|header| store.write_old_header(header))?;
+        self.proofs.iter().try_for_each(|proof| store.write_old_proof(proof))?;
+        Ok(store.apply_write(&StoreWrite::InstallSnapshot(self.snapshot.clone()))?)
+    }
+}
 
 pub struct Generator {
     pub chain: TestChain,
@@ -75,6 +90,11 @@ impl Generator {
         }
         let mut chain = TestChain::from_genesis(genesis);
         chain.state = build_state(&chain.genesis);
+        Self::from_chain(chain)
+    }
+
+    /// Continues `chain`, which has had no handover.
+    pub fn from_chain(chain: TestChain) -> Self {
         Self { chain, rng: StdRng::seed_from_u64(1), last_handover_height: 0 }
     }
 
@@ -91,23 +111,26 @@ impl Generator {
 
     /// Extends the chain by empty blocks up to `snapshot_height`, and writes their headers and proofs and a snapshot.
     pub fn write_pruned_blocks(&mut self, store: &ChainStore, snapshot_height: u64) -> Result<()> {
-        // Nobody sees more of a pruned block than its header, so all of them carry the same ticket.
-        let template = self.draw_ticket();
-        for height in self.chain.state.height() + 1..=snapshot_height {
+        self.build_pruned_chain(&self.draw_ticket(), snapshot_height).write_to(store)
+    }
+
+    /// Extends the chain by empty blocks up to `snapshot_height`. Nobody sees more of a pruned block than its header, so
+    /// all of them carry the ticket of `template`.
+    pub fn build_pruned_chain(&mut self, template: &BlockTemplate, snapshot_height: u64) -> PrunedChain {
+        let (mut headers, mut proofs) = (Vec::new(), Vec::new());
+        loop {
             let (parent_witness, timestamp_ms) = (self.chain.witness_tip(0), self.chain.state.timestamp_ms() + 1);
             let template = BlockTemplate { parent_witness, timestamp_ms, ..template.clone() };
             let block = self.adopt_block(self.chain.build_block(template, Vec::new()));
-            store.write_old_header(&block.block.signed_header)?;
-            if height == snapshot_height {
+            headers.push(block.block.signed_header.clone());
+            if block.state().height() >= snapshot_height {
                 let (signed_header, proof) = (block.block.signed_header.clone(), self.certify_tip(&block));
                 let anchor = SnapshotAnchor { signed_header, witness: self.witness_tip(), proof };
                 let snapshot = Arc::new(Snapshot { anchor, state: block.state().clone() });
-                store.apply_write(&StoreWrite::InstallSnapshot(snapshot))?;
-            } else if block.state().is_handover() {
-                store.write_old_proof(&self.certify_tip(&block))?;
+                return PrunedChain { headers, proofs, snapshot };
             }
+            proofs.extend(block.state().is_handover().then(|| self.certify_tip(&block)));
         }
-        Ok(())
     }
 
     /// Writes the tip `block` as final.
@@ -240,8 +263,11 @@ impl Generator {
 
     /// Builds the proof of the tip `block`, with a few more signers than a quorum.
     pub fn certify_tip(&self, block: &ChainBlock) -> Arc<FinalityProof> {
-        let VoteBatch { set_id, round, target, signatures, .. } =
-            self.sign_votes(VoteKind::Precommit, self.get_round(), OPERATOR_COUNT * 68 / 100);
+        let VoteBatch { set_id, round, target, signatures, .. } = self.sign_votes(
+            VoteKind::Precommit,
+            self.get_round(),
+            (self.chain.state.voters().voters.len() * 68).div_ceil(100),
+        );
         let groups = vec![PrecommitGroup { target, signatures }];
         let certificate = Certificate { set_id, round, target, groups, ancestry: Vec::new() };
         Arc::new(FinalityProof {

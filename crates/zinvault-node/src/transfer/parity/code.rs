@@ -11,7 +11,7 @@ fn list_slices(length: usize) -> impl Iterator<Item = std::ops::Range<usize>> {
 }
 
 /// Computes the shards' bytes from the same range of all `members`.
-pub(super) fn encode_stripe(members: &[Vec<u8>], shard_count: usize) -> anyhow::Result<Vec<Vec<u8>>> {
+pub fn encode_stripe(members: &[Vec<u8>], shard_count: usize) -> anyhow::Result<Vec<Vec<u8>>> {
     let length = members.first().map_or(0, Vec::len);
     let mut shards = Vec::from_iter((0..shard_count).map(|_| Vec::with_capacity(length)));
     let mut encoder = ReedSolomonEncoder::new(members.len(), shard_count, SLICE_LENGTH)?;

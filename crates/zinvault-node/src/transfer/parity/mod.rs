@@ -12,6 +12,7 @@ mod stripe_decoder;
 #[cfg(test)]
 mod tests;
 
+pub use self::code::encode_stripe;
 pub(super) use self::decoder::Decoder;
 pub(crate) use self::encoder::Encoder;
 pub(crate) use self::peer_protocol::serve_stripes;
