@@ -183,8 +183,8 @@ impl Access {
     /// Returns whether `peer` is one of the volume's custodians.
     pub fn is_custodian(&self, volume_id: VolumeId, peer: PublicKey) -> bool {
         let state = &self.view.tip.state;
-        let is_peer = |id: &OperatorId| state.get_operator(id).is_some_and(|it| it.keys.transport_key == peer);
-        state.list_custodian_ids(volume_id).iter().any(is_peer)
+        let is_peer = |id: OperatorId| state.get_operator(&id).is_some_and(|it| it.keys.transport_key == peer);
+        state.iterate_custodian_ids(volume_id).any(is_peer)
     }
 
     /// Returns whether `peer` needs the volume's bytes although the ledger does not list it as a custodian.

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Instant;
 
 use parking_lot::Mutex;
@@ -13,14 +14,18 @@ use crate::StoreResult;
 /// Locked while the volume loads, so that other volumes are not delayed and no volume is loaded twice.
 type LoadCell = Arc<Mutex<Option<Arc<VolumeSlot>>>>;
 
+/// A pass over all loaded volumes follows one load for this many of them, so many small ones do not slow each load.
+const VOLUMES_PER_SKIPPED_LOAD: usize = 64;
+
 pub(super) struct VolumeCache {
     budget_bytes: u64,
+    loads_since_pass: AtomicUsize,
     cells: Mutex<HashMap<VolumeId, (LoadCell, Instant)>>,
 }
 
 impl VolumeCache {
     pub fn new(budget_bytes: u64) -> Self {
-        Self { budget_bytes, cells: Mutex::default() }
+        Self { budget_bytes, loads_since_pass: AtomicUsize::new(0), cells: Mutex::default() }
     }
 
     /// Returns whether the volume is loaded or being loaded.
@@ -53,6 +58,10 @@ impl VolumeCache {
     /// Removes unused volumes, least recently used first, and returns them to be freed outside the lock.
     fn evict_excess(&self) -> Vec<LoadCell> {
         let mut cells = self.cells.lock();
+        if self.loads_since_pass.fetch_add(1, Ordering::Relaxed) < cells.len() / VOLUMES_PER_SKIPPED_LOAD {
+            return Vec::new();
+        }
+        self.loads_since_pass.store(0, Ordering::Relaxed);
         let mut total_bytes = 0;
         let mut candidates = Vec::new();
         for (&volume_id, (cell, last_used)) in cells.iter() {
