@@ -36,6 +36,8 @@ pub(crate) struct Candidate {
     open_volume_count: u64,
     frozen_slot_count: u64,
     pub(crate) backlog_bytes: u64,
+    /// See `State::get_repair_bytes`.
+    pub(super) repair_bytes: u64,
     pub(crate) sealing_rate: u64,
     /// Whether the operator is on probation or unresponsive.
     pub(crate) is_unreliable: bool,
@@ -54,14 +56,18 @@ pub(crate) fn find_reference_position(queue: Vec<(u64, u64)>) -> u64 {
 
 /// Finds the lowest value that half of the capacity, and at least `min_count` of the pairs, do not exceed.
 pub(crate) fn find_weighted_median(mut queue: Vec<(u64, u64)>, min_count: usize) -> u64 {
-    queue.sort_unstable_by_key(|&(position, _)| position);
     let total_bytes: u128 = queue.iter().map(|&(_, capacity_bytes)| u128::from(capacity_bytes)).sum();
-    let mut cumulative_bytes = 0;
-    let median_index = queue.iter().position(|&(_, capacity_bytes)| {
-        cumulative_bytes += u128::from(capacity_bytes);
-        2 * cumulative_bytes >= total_bytes
-    });
-    median_index.map_or(0, |index| queue[index.max(min_count - 1).min(queue.len() - 1)].0)
+    let Some(last_index) = queue.len().checked_sub(1) else { return 0 };
+    // Each repair needs one median of all operators, so this bisects by selection instead of sorting.
+    let (mut start, mut end, mut preceding_bytes) = (0, last_index, 0);
+    while start < end {
+        let middle = start.midpoint(end);
+        queue[start..=end].select_nth_unstable_by_key(middle - start, |&(position, _)| position);
+        let bytes = preceding_bytes + queue[start..=middle].iter().map(|&(_, bytes)| u128::from(bytes)).sum::<u128>();
+        if 2 * bytes >= total_bytes { end = middle } else { (start, preceding_bytes) = (middle + 1, bytes) }
+    }
+    let offset = (min_count - 1).min(last_index).saturating_sub(start);
+    if offset == 0 { queue[start].0 } else { queue[start..].select_nth_unstable(offset).1.0 }
 }
 
 /// Keeps only the `candidates` that satisfy `predicate`, unless fewer than `min_count` do.
@@ -135,6 +141,7 @@ impl Transition<'_> {
             open_volume_count: operator.usage.open_volume_count,
             frozen_slot_count: operator.freeze.count_slots(self.now_ms()),
             backlog_bytes: operator.usage.backlog_bytes,
+            repair_bytes: self.state.get_repair_bytes(&operator.id),
             sealing_rate: operator.profile.sealing_rate,
             must_resume: operator.must_resume(),
             domains: self.get_failure_domains(operator),
@@ -262,5 +269,28 @@ impl Transition<'_> {
             }
         }
         random.draw_item(band).map(|candidate| candidate.id)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn weighted_median_is_the_least_value_with_half_of_the_capacity_and_min_count_pairs() {
+        let mut random = StdRng::seed_from_u64(1);
+        for _ in 0..2_000 {
+            let (length, min_count) = (random.random_range(0..12), random.random_range(1..5));
+            let queue = Vec::from_iter((0..length).map(|_| (random.random_range(0..6), random.random_range(0..4))));
+            let is_sufficient = |limit: &u64| {
+                let (lower, higher): (Vec<(u64, u64)>, Vec<_>) = queue.iter().partition(|(value, _)| value <= limit);
+                let [lower_bytes, higher_bytes] = [&lower, &higher].map(|it| it.iter().map(|it| it.1).sum::<u64>());
+                lower_bytes >= higher_bytes && lower.len() >= min_count.min(length)
+            };
+            let expected = queue.iter().map(|&(value, _)| value).filter(is_sufficient).min().unwrap_or(0);
+            assert_eq!(find_weighted_median(queue.clone(), min_count), expected, "{queue:?}, {min_count}");
+        }
     }
 }

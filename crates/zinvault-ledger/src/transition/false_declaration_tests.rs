@@ -65,8 +65,7 @@ fn compute_completion_share(month: &Month) -> f64 {
         holder.status = ReplicaStatus::Draining;
         let is_counted = honest_holders.next().is_none();
         let choices = Vec::from_iter(candidates.iter().filter(|candidate| candidate.can_repair(&volume)));
-        let operator_id =
-            transition.draw_replacement(&volume, RepairNeed::Exit, choices, [].into_iter(), |_| true).unwrap();
+        let operator_id = transition.draw_replacement(&volume, RepairNeed::Exit, choices, [].into_iter()).unwrap();
         results.extend(is_counted.then_some(operator_id));
     }
     compute_member_share(month, results)

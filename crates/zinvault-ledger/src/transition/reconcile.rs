@@ -28,13 +28,16 @@ impl Transition<'_> {
         let mut group_ids = BTreeSet::new();
         while let Some(volume_id) = self.take_dirty_volume_id(&mut remaining_visit_count) {
             let Ok(mut volume) = self.load_volume(volume_id) else { continue };
-            group_ids.extend(volume.list_group_ids());
+            let volume_group_ids = volume.list_group_ids();
             // Ledger time cannot jump, so one block with a false timestamp cannot expire the archive.
             let is_expired =
                 volume.find_removal_ms(self.parameters).is_some_and(|it| it <= self.state.get_expiry_time_ms())
                     && volume.opened_ms + self.state.get_retention_at(volume.opened_ms) / 2 <= self.now_ms();
             if !is_expired {
                 self.reconcile_volume(&mut volume);
+            }
+            if is_expired || !self.is_intermediate_repair_step(&volume) {
+                group_ids.extend(volume_group_ids);
             }
             if is_expired || (!volume.is_open() && volume.prefix.deal_count == 0) {
                 self.remove_volume(volume);
@@ -49,6 +52,19 @@ impl Transition<'_> {
         }
         self.reconcile_groups(group_ids);
         short_volume_ids.into_iter().collect()
+    }
+
+    /// Returns whether `volume` is in repair, and the block has changed nothing of it on which its parity groups depend.
+    fn is_intermediate_repair_step(&self, volume: &Volume) -> bool {
+        let is_same_member = |old: &Volume| {
+            (old.holder_ids(), old.parity.coverage, old.parity.pending_group)
+                == (volume.holder_ids(), volume.parity.coverage, volume.parity.pending_group)
+        };
+        self.state.rules().defers_volume_visits
+            && !volume.is_shard()
+            && volume.count_outgoing_holders() > 0
+            && volume.count_good_copies() > 0
+            && self.parent.get_volume(volume.id).is_some_and(is_same_member)
     }
 
     fn reconcile_volume(&mut self, volume: &mut Volume) {

@@ -1,7 +1,7 @@
 //! Which of the operators with room in their windows replaces a holder, and when a repair waits for a better one.
 
 use super::Transition;
-use super::assignment::{Candidate, prefer_candidates, restrict_to_band};
+use super::assignment::{Candidate, restrict_to_band};
 use super::placement::CopyRole;
 use crate::ids::OperatorId;
 use crate::operator::Operator;
@@ -10,6 +10,16 @@ use crate::volume::{ReplicaStatus, Volume};
 
 /// From this multiple of `deadline_ms` after a suspension on, about ten minutes after the failure, any operator will do.
 const MAX_WAIT_FACTOR: u64 = 2;
+
+/// Keeps the `candidates` whose running repairs are at most their share, by capacity, of those of all `candidates`.
+///
+/// Independent draws give some operators twice the mean, and a repair that fits into the windows ends with those.
+fn retain_light_load(candidates: &mut Vec<&Candidate>) {
+    let repair_bytes: u128 = candidates.iter().map(|candidate| u128::from(candidate.repair_bytes)).sum();
+    let capacity_bytes: u128 = candidates.iter().map(|candidate| u128::from(candidate.capacity_bytes)).sum();
+    candidates
+        .retain(|it| u128::from(it.repair_bytes) * capacity_bytes <= repair_bytes * u128::from(it.capacity_bytes));
+}
 
 impl Volume {
     /// Lists the operators beside which a further replacement is expected to hold the volume.
@@ -37,7 +47,6 @@ impl Transition<'_> {
         need: RepairNeed,
         mut choices: Vec<&'a Candidate>,
         mut awaited: impl Iterator<Item = &'a Candidate>,
-        has_light_load: impl Fn(&Candidate) -> bool,
     ) -> Option<OperatorId> {
         let (staying_ids, isolates_triples) = (volume.list_staying_ids(), self.state.rules().isolates_repeated_triples);
         let correlated_ids = match isolates_triples {
@@ -48,7 +57,8 @@ impl Transition<'_> {
         // A forbidden placement is worse than a repeated triple, which only makes three volumes regroup.
         let get_defects =
             |it: &Candidate| (!self.is_placement_allowed(&peers, it.domains), correlated_ids.contains(&it.id));
-        let least_defects = choices.iter().map(|candidate| get_defects(candidate)).min()?;
+        let list_defects = || choices.iter().map(|candidate| get_defects(candidate));
+        let least_defects = list_defects().find(|it| *it == (false, false)).or_else(|| list_defects().min())?;
         let wait_ms = MAX_WAIT_FACTOR * self.parameters.deadline_ms;
         let may_wait = isolates_triples
             && !matches!(need, RepairNeed::Spare { .. })
@@ -60,9 +70,10 @@ impl Transition<'_> {
         choices.retain(|candidate| least_defects.1 || !correlated_ids.contains(&candidate.id));
         let mut band = choices.clone();
         let reference = restrict_to_band(&mut band);
-        // Independent draws give some operators twice the mean, and a repair that fits into the windows ends with those.
         let mut light = band.clone();
-        prefer_candidates(&mut light, 1, |it| !self.state.rules().balances_repair_load || has_light_load(it));
+        if self.state.rules().balances_repair_load {
+            retain_light_load(&mut light);
+        }
         let drawn_id = self.draw_candidate(&light, reference)?;
         Some(self.place_copy(drawn_id, &peers, &band, &choices).id)
     }

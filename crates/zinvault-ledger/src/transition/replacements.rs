@@ -53,24 +53,14 @@ impl RepairWindows {
         self.windows.iter().any(|window| window.is_preferred && window.has_room(need))
     }
 
-    /// Builds the test of whether a candidate's running repairs are at most its share by capacity.
-    fn build_load_test(&self, candidates: &[Candidate]) -> impl Fn(&Candidate) -> bool {
-        let preferred = || candidates.iter().zip(&self.windows).filter(|(_, window)| window.is_preferred);
-        let used_bytes: u128 = preferred().map(|(_, window)| u128::from(window.used_bytes)).sum();
-        let capacity_bytes: u128 = preferred().map(|(candidate, _)| u128::from(candidate.capacity_bytes)).sum();
-        move |choice| {
-            let index = candidates.partition_point(|other| other.registration_index < choice.registration_index);
-            u128::from(self.windows[index].used_bytes) * capacity_bytes
-                <= used_bytes * u128::from(choice.capacity_bytes)
-        }
-    }
-
     /// Lists the operators that may get a repair of `volume` now. While a preferred one could, the volume waits for it.
     fn list_choices<'a>(&self, candidates: &'a [Candidate], volume: &Volume, need: RepairNeed) -> Vec<&'a Candidate> {
         let pairs = || candidates.iter().zip(&self.windows);
         let has_preferred = pairs().any(|(candidate, window)| window.is_preferred && candidate.can_repair(volume));
         let open_pairs = pairs().filter(|(_, window)| window.has_room(need) && window.is_preferred == has_preferred);
-        open_pairs.map(|(candidate, _)| candidate).filter(|candidate| candidate.can_repair(volume)).collect()
+        let mut choices = Vec::with_capacity(candidates.len());
+        choices.extend(open_pairs.map(|(candidate, _)| candidate).filter(|candidate| candidate.can_repair(volume)));
+        choices
     }
 }
 
@@ -131,11 +121,7 @@ impl Transition<'_> {
             let volume = volume.clone();
             let preferred = candidates.iter().zip(&windows.windows).filter(|(_, window)| window.is_preferred);
             let awaited = preferred.map(|(candidate, _)| candidate).filter(|candidate| candidate.can_repair(&volume));
-            let Some(operator_id) =
-                self.draw_replacement(&volume, request.need, choices, awaited, windows.build_load_test(candidates))
-            else {
-                break;
-            };
+            let Some(operator_id) = self.draw_replacement(&volume, request.need, choices, awaited) else { break };
             let Some(index) = candidates.iter().position(|candidate| candidate.id == operator_id) else { break };
             self.start_repair(volume, &candidates[index], &mut windows.windows[index], windows.median_rate);
             self.update_candidate(candidates, &operator_id);

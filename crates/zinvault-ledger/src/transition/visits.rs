@@ -5,15 +5,19 @@ use crate::ids::{OperatorId, VolumeId};
 
 /// The visits of a second of ledger time. A repair of 400,000 volumes in 15 minutes needs a third of them.
 const VISITS_PER_SECOND: u64 = 500;
-/// With it, a small archive shows a failure in the same block.
-const MIN_VISITS_PER_BLOCK: u64 = 128;
+/// With it, an archive of up to [`SMALL_ARCHIVE_VOLUME_COUNT`] volume ids shows a failure within a few blocks.
+const SMALL_ARCHIVE_VISITS_PER_BLOCK: u64 = 128;
+const SMALL_ARCHIVE_VOLUME_COUNT: VolumeId = 1 << 16;
+const MIN_VISITS_PER_BLOCK: u64 = 32;
 const MAX_VISITS_PER_BLOCK: u64 = 4_096;
 
 impl Transition<'_> {
     /// Computes the most volumes that this block visits for sweeps and background timers.
     pub(super) fn compute_visit_limit(&self) -> usize {
         let duration_ms = if self.parent.is_idle() { 0 } else { self.state.globals.clock.last_step_ms };
-        (VISITS_PER_SECOND * duration_ms / 1_000).clamp(MIN_VISITS_PER_BLOCK, MAX_VISITS_PER_BLOCK) as usize
+        let is_small = self.state.next_volume_id() <= SMALL_ARCHIVE_VOLUME_COUNT;
+        let min_count = if is_small { SMALL_ARCHIVE_VISITS_PER_BLOCK } else { MIN_VISITS_PER_BLOCK };
+        (VISITS_PER_SECOND * duration_ms / 1_000).clamp(min_count, MAX_VISITS_PER_BLOCK) as usize
     }
 
     /// Has the operator's volumes reconciled: in this block if uploads depend on them, and otherwise by a sweep.

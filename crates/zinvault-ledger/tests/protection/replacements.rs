@@ -90,5 +90,5 @@ fn repair_that_fits_into_the_windows_is_divided_evenly() {
         assert!(network.run_until(5 * MINUTE_MS, |state| count_all(state) > 270));
         network.state().list_operators().map(|operator| count_repairs(network.state(), &operator.id)).max().unwrap()
     });
-    assert!(new_count <= 5 && old_count > new_count, "the busiest operator has {old_count} and {new_count} repairs");
+    assert!(new_count <= 4 && old_count > new_count, "the busiest operator has {old_count} and {new_count} repairs");
 }
