@@ -40,6 +40,11 @@ impl TaskKind {
         matches!(self, Self::Repair { .. })
     }
 
+    /// Returns whether the task copies a volume that has two other copies, or a shard, and no receipt waits for it.
+    pub fn is_ordinary_repair(self) -> bool {
+        matches!(self, Self::Repair { priority } if priority > URGENT_STANDBY_PRIORITY)
+    }
+
     /// Returns whether the task is a standby's copy of a volume in which no upload depends on it.
     pub(super) fn is_background(self) -> bool {
         self == Self::Repair { priority: BACKGROUND_STANDBY_PRIORITY }

@@ -17,6 +17,9 @@ const REPAIR_ACTIVITY_PERIOD: Duration = Duration::from_millis(500);
 
 type Work = Box<dyn FnOnce() + Send>;
 
+/// Within a class, lower values are served first, and equal ones in order of arrival. Most work has the default.
+pub(super) type WorkOrder = (u64, u32);
+
 /// A queue that is served only while those of every [`WorkClass`], and those before it, are empty.
 #[derive(Debug, Clone, Copy)]
 pub(super) enum IdleClass {
@@ -27,7 +30,7 @@ pub(super) enum IdleClass {
 /// Each job limits its own outstanding work, which bounds the queues.
 #[derive(Default)]
 struct Queues {
-    by_class: [VecDeque<Work>; 4],
+    by_class: [VecDeque<(WorkOrder, Work)>; 4],
     by_idle_class: [VecDeque<Work>; 2],
     cycle_index: usize,
     /// When work of [`WorkClass::Repair`] was last taken.
@@ -43,7 +46,7 @@ impl Queues {
             let has_work = |class: &WorkClass| !self.by_class[*class as usize].is_empty();
             let class = WorkClass::SERVICE_CYCLE[self.cycle_index].find_served_class(has_work)?;
             self.repair_time = if class == WorkClass::Repair { Some(Instant::now()) } else { self.repair_time };
-            self.by_class[class as usize].pop_front()
+            self.by_class[class as usize].pop_front().map(|(_, work)| work)
         });
         work.or_else(|| self.by_idle_class.iter_mut().take(idle_class_count).find_map(VecDeque::pop_front))
     }
@@ -97,15 +100,31 @@ impl SealingPool {
         class: WorkClass,
         work: F,
     ) -> impl Future<Output = T> + use<T, F> {
+        self.submit_ordered_work(class, WorkOrder::default(), work)
+    }
+
+    /// Like [`Self::submit_work`], behind the work of `class` up to `order`.
+    pub fn submit_ordered_work<T: Send + 'static, F: FnOnce() -> T + Send + 'static>(
+        &self,
+        class: WorkClass,
+        order: WorkOrder,
+        work: F,
+    ) -> impl Future<Output = T> + use<T, F> {
         let (work, result) = wrap_work(work);
-        self.queue_work(class, work);
+        self.insert_work(class, order, work);
         result
     }
 
     /// Like [`Self::submit_work`], for `work` without a result.
     pub fn queue_work(&self, class: WorkClass, work: impl FnOnce() + Send + 'static) {
-        let work = Box::new(move || drop(catch_unwind(AssertUnwindSafe(work))));
-        self.shared.queues.lock().by_class[class as usize].push_back(work);
+        self.insert_work(class, WorkOrder::default(), Box::new(move || drop(catch_unwind(AssertUnwindSafe(work)))));
+    }
+
+    fn insert_work(&self, class: WorkClass, order: WorkOrder, work: Work) {
+        let mut queues = self.shared.queues.lock();
+        let queue = &mut queues.by_class[class as usize];
+        queue.insert(queue.partition_point(|(other, _)| *other <= order), (order, work));
+        drop(queues);
         self.shared.work_added.notify_one();
     }
 
@@ -190,6 +209,22 @@ mod tests {
         // A time in the future stands for a repair that continues.
         *pool.shared.queues.lock().repair_time.as_mut().unwrap() += Duration::from_secs(3_600);
         assert_eq!(pool.wait_for_repairs(REPAIR_ACTIVITY_PERIOD).await, REPAIR_ACTIVITY_PERIOD);
+    }
+
+    #[tokio::test]
+    async fn work_of_one_class_runs_by_its_order_and_then_by_arrival() {
+        let pool = SealingPool::start(1).unwrap();
+        let (sender, receiver) = std::sync::mpsc::channel::<()>();
+        let _blocker = pool.submit_work(WorkClass::Repair, move || receiver.recv());
+        let indices = Arc::new(Mutex::new(Vec::new()));
+        let submit_work = |(index, order)| {
+            let indices = indices.clone();
+            pool.submit_ordered_work(WorkClass::Repair, order, move || indices.lock().push(index))
+        };
+        let results = Vec::from_iter((0..).zip([(9, 0), (5, 2), (5, 1), (0, 0), (5, 1)]).map(submit_work));
+        drop(sender);
+        futures::future::join_all(results).await;
+        assert_eq!(*indices.lock(), [3, 2, 4, 1, 0]);
     }
 
     #[tokio::test]

@@ -211,7 +211,9 @@ impl SealingJob {
         match receive_buffers(segment, &mut source.fetch_segments(list_peer_ranges(segment))).await {
             Ok(buffers) => {
                 let unit = WorkUnit { plan: plan.clone(), segment_indices: index..index + 1, buffers };
-                unit.start_sealing(&self.sealer, class, self.view.challenge).await.map(SalvagedSegment::Sealed)
+                unit.start_sealing(&self.sealer, class, self.get_work_order(), self.view.challenge)
+                    .await
+                    .map(SalvagedSegment::Sealed)
             }
             Err(error) if !is_source_damaged(&error) => Err(error),
             Err(_) if plan[index].segment_index > 0 => Ok(SalvagedSegment::Gap { outboard: Vec::new() }),

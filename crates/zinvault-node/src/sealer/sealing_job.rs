@@ -23,6 +23,7 @@ use super::Sealer;
 use super::deal_entries::load_entries;
 use super::maintenance::copy_saved_proofs;
 use super::plaintext::release_sealed_files;
+use super::pool::WorkOrder;
 use super::salvage::{PlanningFailure, is_source_damaged};
 use super::sealing_plan::{Base, PlannedSegment, SealingPlan, SegmentSource, plan_segments};
 use super::work_unit::{SealedUnit, SegmentBuffer, WorkUnit, split_into_units};
@@ -126,6 +127,15 @@ impl SealingJob {
         Ok(run_blocking(move || plan_segments(&context, &task, challenge, &versions, &entries, allows_reuse)).await)
     }
 
+    /// Repairs that are not urgent run by their deadlines. With equal shares they would end together, and the threads
+    /// would idle while the next ones are assigned and start. See `journal/repair-rate.md`.
+    pub(super) fn get_work_order(&self) -> WorkOrder {
+        let volume =
+            self.view.tip.state.get_volume(self.task.volume_id).filter(|_| self.task.kind.is_ordinary_repair());
+        let deadline_ms = volume.and_then(|volume| volume.find_replica(&self.sealer.operator_id)?.seal_deadline_ms);
+        deadline_ms.map(|deadline_ms| (deadline_ms, self.task.volume_id)).unwrap_or_default()
+    }
+
     /// Yields the sealed units in order. An error follows all units that precede its cause.
     fn seal_units<'a>(
         &'a self,
@@ -142,7 +152,7 @@ impl SealingJob {
             let sealing = match receive_buffers(&plan[segment_indices.clone()], &mut fetched_segments).await {
                 Ok(buffers) => {
                     let unit = WorkUnit { plan: plan.clone(), segment_indices, buffers };
-                    Either::Left(unit.start_sealing(&self.sealer, class, self.view.challenge))
+                    Either::Left(unit.start_sealing(&self.sealer, class, self.get_work_order(), self.view.challenge))
                 }
                 Err(error) => {
                     units = Vec::new().into_iter();

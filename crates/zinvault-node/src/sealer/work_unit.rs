@@ -14,6 +14,7 @@ use zinvault_store::replica::{SealedChunks, VersionWriter};
 
 use super::Sealer;
 use super::part::{PART_CHUNK_COUNT, Part};
+use super::pool::WorkOrder;
 use super::presealing::{PIECE_CHUNK_COUNT, PIECE_LENGTH};
 use super::sealing_plan::{PlannedSegment, SegmentSource};
 
@@ -76,6 +77,7 @@ impl WorkUnit {
         mut self,
         sealer: &Arc<Sealer>,
         class: WorkClass,
+        order: WorkOrder,
         salt: Hash,
     ) -> impl Future<Output = anyhow::Result<SealedUnit>> + use<> {
         let shared = sealer.clone();
@@ -88,14 +90,16 @@ impl WorkUnit {
                 let sealer = shared.clone();
                 match seals_inline {
                     true => Either::Left(std::future::ready(part.seal(&sealer, salt))),
-                    false => Either::Right(shared.pool.submit_work(class, move || part.seal(&sealer, salt))),
+                    false => {
+                        Either::Right(shared.pool.submit_ordered_work(class, order, move || part.seal(&sealer, salt)))
+                    }
                 }
             });
             StoreResult::Ok((Vec::from_iter(parts), pieces, self))
         };
         let loading = match is_prompt {
             true => Either::Left(crate::run_blocking(load_unit)),
-            false => Either::Right(sealer.pool.submit_work(class, load_unit)),
+            false => Either::Right(sealer.pool.submit_ordered_work(class, order, load_unit)),
         };
         async move {
             let (parts, pieces, unit) = loading.await?;
