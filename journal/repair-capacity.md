@@ -37,7 +37,7 @@ that has declared too much, so the danger is the reverse: that a minority makes 
 | Bytes over the time with an open repair | A coalition of a third holds both sources of a ninth of the volumes, and stalls those. With four repairs each, 37% of the honest operators get one |
 | The best of the last few repairs | The coalition reports losses in volumes that only it holds, and so chooses everybody's last repairs |
 | The time until the attestations | One of two holders can add 30 s |
-| Copies of healthy volumes that the ledger assigns as a drill | It tests a network without failures too, but adds a role to every rule about replacements, and hands withheld files to more operators. Not built |
+| Copies of healthy volumes that the ledger assigns as a drill | It tests a network without failures too, but adds a role to every rule about replacements, and hands withheld files to more operators. [Built later](#drills) |
 | The best mean rate at any finish, over the repairs after a whole operator's failure or exit, up to the seal record (chosen) | Nobody chooses those volumes, and a stalled one leaves the cores to the others |
 
 In the model network, operators that declared four times their rate were tested at 1.0 to 1.3 times the real one by one failure in twenty. Six
@@ -53,13 +53,45 @@ version therefore would have made every upload to a full archive hang. Now nodes
 largest file. If most of a client's followed nodes send it, the client takes the median of all operators' reports before it signs, once in 10 s. An upload that
 reaches the limit between two reports still waits for its expiry.
 
-## What remains
+## Renewals beyond the limit
 
 The ledger has no state for each file, so a renewal is any deal with a `sequence` above zero. A catalog's files use that too when the archive is
-full. Holders could look a renewal up in their index, but they cannot tell an encrypted catalog from other bytes. A modified client can
-therefore pass the limit, at the normal price. The limit holds against growth, not against an account that pays to exceed it.
+full. A modified client could therefore pass the limit without bound, at the normal price. The options were compared on paper.
 
-A network without any failure or exit keeps its declared rates, and one whose operators get fewer than four volumes from a failure too.
+| Option | Result |
+| --- | --- |
+| A renewal proves its earlier deal | Exact for files, but about 500 more bytes and a look-up for each deal, and one proof would serve any number of renewals. It does nothing for catalogs |
+| Holders look the renewal up in their index | An incomplete index would refuse honest renewals, and an encrypted catalog looks like any other bytes |
+| One allowance for the whole network | One account can use it up, and then blocks everybody's renewals |
+| A quota for each account (chosen) | 24 bytes in an entry that each deal writes anyway |
+
+An account can only renew what it has stored. Beyond the limit it may add twice that in a retention term, plus 256 MiB for its catalog. Only the treasury creates
+accounts, so 9,000 of them add 0.6% of 400,000 volumes through the fixed part. An account that owns a hundredth of the archive can add two hundredths, half of which its honest renewals add as well.
+
+The quota counts prices, converted to bytes, because a release knows each account's charge but not its bytes. Without subtracting refunds, three colluding holders could earn quota for free.
+With a `price_per_byte` of zero, it bounds only the number of files. The upgrade takes the accounts' totals, which start at version 3, so in an older network every existing account gets the whole archive's size.
+
+## Drills
+
+Tests needed a failure, so a network without one kept its declared rates. The rejection of drills above was wrong about their cost: no new role is needed.
+A replacement in a healthy volume is surplus, and the existing rule cancels it and takes back its queue position. A drill only suspends that rule until the copy has been checked.
+Nodes did not change.
+
+| Option | Result |
+| --- | --- |
+| Move the copies for good, as after a changed site | It shifts weight and escrow to whoever is tested, on a public schedule |
+| Time a refresh of the operator's own copy | Nothing checks when the chunks were sealed, and it leaves out the link |
+| Copy and cancel (chosen) | 5 GiB a week for each operator, a third of its refresh work |
+
+With 600 operators, the median is tested after half a week, in which the archive grows by about 3,000 volumes. In the model network, ten operators that declared four times their rate were all tested at 1.0 to 1.3 times
+the real one, and no holder changed. Volumes with a withheld file are not drawn. A drill that finishes nothing in 400 s yields only an upper bound, of 11 MB/s.
+
+## Full disks
 
 A full disk at first counted with a rate of zero. Once most disks were full, an upload then failed with 507 and the advice to add sealing rate, where earlier releases let it wait
-for space. The test of full disks caught that. Full disks now leave the limit alone, so the estimate is too low while they keep operators from repairing.
+for space. Ignoring full disks instead hid that they keep operators from repairing. The estimate and the limit are now separate: the repair time counts every full disk, and warns.
+The limit counts only the full capacity beyond a third, since reports are free. It thus never falls below a third, and a small archive on full disks still waits for space.
+
+## What remains
+
+A majority that declares new rates after each test keeps them untested for up to a week. An operator without room for five more volumes gets no drill.
