@@ -25,6 +25,16 @@ fn wait_for_event(devnet: &Devnet, file_id: &str, is_expected: impl Fn(&Value) -
     poll_until(devnet.get_intervals(200), find_events).expect("the history lacks the expected event")
 }
 
+/// Waits for as long as the chain grows, but for at most `max_block_count` blocks.
+fn wait_within_blocks(devnet: &Devnet, description: &str, max_block_count: u64, is_done: impl Fn() -> bool) {
+    let max_height = devnet.get_tip_height(0) + max_block_count;
+    while !is_done() {
+        let height = devnet.get_tip_height(0);
+        assert!(height < max_height, "timeout after {max_block_count} blocks: {description}");
+        wait_until("a further block", devnet.get_intervals(120), || devnet.get_tip_height(0) > height);
+    }
+}
+
 /// Starts a network whose nodes keep no block below their last snapshot.
 fn start_pruning_network(options: &str) -> Devnet {
     let mut devnet = Devnet::start(options);
@@ -260,7 +270,8 @@ fn receipt_and_history_outlast_their_three_holders_when_few_nodes_keep_each_head
     let event_height = events.last().unwrap()["height"].as_u64().unwrap();
     let block = devnet.get_node_json(0, &format!("/v1/blocks/{event_height}")).unwrap();
     let parent_hash: zinvault_ledger::Hash = block["parent_hash"].as_str().unwrap().parse().unwrap();
-    wait_until("nodes delete the first proofs and the header of the last event", devnet.get_intervals(400), || {
+    // The 32 proofs of a segment and two segments of headers take about 450 blocks, however slow those are.
+    wait_within_blocks(&devnet, "nodes delete the first proofs and the header of the last event", 900, || {
         let lacks_proofs = |directory: &&PathBuf| !directory.join("chain/proofs/000000000000").exists();
         let lacks_header = |directory: &&PathBuf| {
             !std::fs::read(directory.join("chain/headers")).unwrap().windows(32).any(|it| it == parent_hash.0)
