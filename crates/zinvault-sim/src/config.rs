@@ -31,6 +31,10 @@ pub struct WorldConfig {
     pub has_one_shot_clients: bool,
     /// Sealed volumes that exist before the first block.
     pub full_volume_count: usize,
+    /// The bytes a second that each founder declares.
+    pub declared_sealing_rate: u64,
+    /// The part of that rate which its node reaches.
+    pub sealing_percent: u64,
     /// The sites that the founders declare in turn, if any.
     pub site_count: Option<usize>,
     /// Overrides the rate of the scenarios that run at peak load.
@@ -75,6 +79,8 @@ impl WorldConfig {
             account_count: 9 * node_count,
             has_one_shot_clients: false,
             full_volume_count: 0,
+            declared_sealing_rate: zinvault_ledger::test_utils::build_profile(0).sealing_rate,
+            sealing_percent: 100,
             site_count: None,
             peak_uploads_per_minute: None,
             mean_file_bytes: 280_000,

@@ -174,7 +174,7 @@ pub(super) enum Hindrance {
 
 pub(super) fn run_mass_failure(seed: u64, options: &ScenarioOptions, hindrance: Hindrance) -> Metrics {
     let mut config = options.build_config(seed, 1_000, 600);
-    config.full_volume_count = 40_000 * config.operator_count / 600;
+    config.full_volume_count = options.archive_volumes.unwrap_or(40_000) as usize * config.operator_count / 600;
     config.site_count = matches!(hindrance, Hindrance::WholeSite).then_some(SITE_COUNT);
     let load = build_filing_load(&config, [(options.compute_duration_ms(&config, 180), true)]);
     if options.baseline {

@@ -108,6 +108,15 @@ pub struct ScenarioOptions {
     /// CPU with which each node follows the ledger, in thousandths of a core [default: 1000]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     pub millicores: Option<u32>,
+    /// Sealing rate that each operator declares [default: 48 MiB/s]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(2..))]
+    pub sealing_mb_s: Option<u16>,
+    /// The part of the declared sealing rate that nodes reach [default: 100]
+    #[arg(long, value_parser = clap::value_parser!(u8).range(1..=100))]
+    pub sealing_percent: Option<u8>,
+    /// Full volumes for each 600 operators in the mass failures [default: 40000]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(..=3_000_000))]
+    pub archive_volumes: Option<u32>,
     /// Peak load [default: 20000, and less with under 60 operators]
     #[arg(long, value_parser = clap::value_parser!(u32).range(..=1_000_000))]
     pub uploads_per_minute: Option<u32>,
@@ -171,6 +180,9 @@ impl ScenarioOptions {
         config.initial_window_bytes = self.initial_window_kib.map(|kib| u64::from(kib) << 10);
         config.client_delay_ms = self.client_delay_ms.map(|max_ms| 0..=max_ms.into());
         config.millicores = self.millicores.map_or(config.millicores, u64::from);
+        config.declared_sealing_rate =
+            self.sealing_mb_s.map_or(config.declared_sealing_rate, |mb_s| 1_000_000 * u64::from(mb_s));
+        config.sealing_percent = self.sealing_percent.map_or(config.sealing_percent, u64::from);
         config.peak_uploads_per_minute = self.uploads_per_minute.map(u64::from);
         config.mean_file_bytes = self.file_bytes.map_or(config.mean_file_bytes, u64::from);
         config.parameters = self.override_parameters(config.parameters).expect("the options have been validated");

@@ -90,6 +90,13 @@ impl World {
         let mut random = ChaCha8Rng::seed_from_u64(config.seed);
         let mut genesis = build_genesis(config.parameters.clone(), config.operator_count, config.account_count);
         config.site_count.into_iter().for_each(|site_count| declare_sites(&mut genesis, site_count));
+        // Copies, shards and the reserve for repair take about four bytes for each stored one.
+        let min_capacity_bytes =
+            5 * config.parameters.volume_bytes * (config.full_volume_count / config.operator_count) as u64;
+        for profile in genesis.founders.iter_mut().map(|founder| &mut founder.profile) {
+            profile.capacity_bytes = profile.capacity_bytes.max(min_capacity_bytes);
+            profile.sealing_rate = config.declared_sealing_rate;
+        }
         // The network id seeds the witness schedule and the assignment of holders.
         genesis.founders[0].profile.url = format!("http://seed-{}.invalid", config.seed);
         let genesis_state = protect_closed_volumes(&build_state_with_full_volumes(&genesis, config.full_volume_count));

@@ -7,7 +7,7 @@ use zinvault_consensus::{ChainView, Engine, EngineConfig, Message, PeerId, Signi
 use zinvault_ledger::crypto::Keyring;
 use zinvault_ledger::ids::{OperatorId, VolumeId};
 use zinvault_ledger::light::TrustedVoters;
-use zinvault_ledger::test_utils::{GENESIS_TIMESTAMP_MS, build_profile, derive_operator_keyring};
+use zinvault_ledger::test_utils::{GENESIS_TIMESTAMP_MS, derive_operator_keyring};
 
 use super::disk::Disk;
 use super::events::Event;
@@ -89,7 +89,7 @@ impl Node {
             disk: Disk::default(),
             mark: Some(SigningMark::default()),
             checkpoint: None,
-            sealing_rate: build_profile(index).sealing_rate,
+            sealing_rate: config.declared_sealing_rate * config.sealing_percent / 100,
             stored_percent: 100,
             serves_repairs: true,
             served_fetches: BTreeMap::new(),
