@@ -27,6 +27,7 @@ struct Queue {
 
 #[derive(Default)]
 struct Shared {
+    is_enabled: bool,
     queue: Mutex<Queue>,
     changed: Condvar,
     dropped_lines: Counter,
@@ -56,7 +57,7 @@ fn needs_escape(character: char) -> bool {
 
 fn format_line(record: &impl Serialize) -> String {
     let mut line = serde_json::to_string(record).expect("a record has only strings and numbers");
-    if line.contains(needs_escape) {
+    if !line.is_ascii() || line.contains('\x7f') {
         let escape = |it| if needs_escape(it) { format!("\\u{:04x}", u32::from(it)) } else { it.into() };
         line = line.chars().map(escape).collect();
     }
@@ -95,8 +96,8 @@ impl AccessLog {
 
     /// Starts the thread that appends to `path`. With a `max_bytes` of 0 it logs nothing.
     pub fn start(path: PathBuf, max_bytes: u64) -> io::Result<Self> {
-        let shared = Arc::<Shared>::default();
-        if max_bytes > 0 {
+        let shared = Arc::new(Shared { is_enabled: max_bytes > 0, ..Shared::default() });
+        if shared.is_enabled {
             // Opening a pipe would wait for its reader.
             if path.metadata().ok().is_none_or(|metadata| metadata.is_file() || metadata.is_dir()) {
                 open_file(&path)?;
@@ -116,6 +117,9 @@ impl AccessLog {
 
     /// Queues a line without waiting.
     pub fn push_record(&self, record: &impl Serialize) {
+        if !self.0.is_enabled {
+            return;
+        }
         let (line, mut queue) = (format_line(record), self.0.queue.lock());
         if queue.lines.len() + line.len() > MAX_QUEUED_BYTES {
             self.0.dropped_lines.inc();

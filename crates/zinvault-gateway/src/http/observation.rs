@@ -104,7 +104,8 @@ impl Observation {
         let route = request.extensions().get::<MatchedPath>();
         let route = route.filter(|_| [Method::GET, Method::HEAD, Method::POST, Method::OPTIONS].contains(method));
         let operation = route.map(|route| format!("{method} {}", route.as_str()));
-        let name = Query::<Parameters>::try_from_uri(request.uri()).ok().map(|query| query.0.name);
+        let parse_query = |_| Query::<Parameters>::try_from_uri(request.uri()).ok();
+        let name = request.uri().query().and_then(parse_query).map(|query| query.0.name);
         let has_token = request.headers().contains_key(header::AUTHORIZATION);
         let caller = has_token.then(|| authenticate_caller(&self.services, request.headers()).ok()).flatten();
         let name = name.as_deref().unwrap_or_default().as_bytes();
