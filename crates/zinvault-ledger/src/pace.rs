@@ -2,6 +2,7 @@
 //!
 //! Before version 5 they also set the block rate. See `journal/block-pace.md` and `journal/self-clocked-blocks.md`.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -14,6 +15,10 @@ use crate::state::State;
 
 /// Each block has the inverse of this as its weight in the mean block interval.
 const INTERVAL_SMOOTHING_BLOCKS: u64 = 16;
+/// A voter is distant above this percentage of the median link delay. The spread of honest reports rarely reaches it.
+const DISTANT_DELAY_PERCENT: u64 = 165;
+/// Less distant weight is not waited for, because the wait costs the same for any weight.
+const MIN_DISTANT_WEIGHT_PERCENT: u64 = 1;
 
 /// The lottery's durations for the children of one block.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -135,6 +140,20 @@ impl State {
         self.globals.link_delays.reports.get(operator_id).map(|report| report.link_delay_ms.into())
     }
 
+    /// Finds the link delay of the *distant* voters: the highest that [`MIN_DISTANT_WEIGHT_PERCENT`] of the weight reaches,
+    /// if that is far above the median. Reports whose round trip exceeds the witness timeout do not count.
+    pub fn find_distant_delay_ms(&self) -> Option<u64> {
+        let (Pace { link_delay_ms, witness_timeout_ms, .. }, voters) = (self.pace(), self.voters());
+        let distant_delays_ms = link_delay_ms * DISTANT_DELAY_PERCENT / 100 + 1..=witness_timeout_ms / 2;
+        let mut weighted_delays: Vec<_> = (voters.voters.iter())
+            .filter_map(|voter| Some((self.get_reported_link_delay_ms(&voter.operator_id)?, voter.weight)))
+            .filter(|(delay_ms, _)| distant_delays_ms.contains(delay_ms))
+            .collect();
+        weighted_delays.sort_unstable_by_key(|&(delay_ms, _)| Reverse(delay_ms));
+        let min_weight = multiply_divide(voters.compute_total_weight(), MIN_DISTANT_WEIGHT_PERCENT, 100);
+        find_delay_above_weight(weighted_delays, min_weight)
+    }
+
     /// Records a report that a voter signed at `signing_height`, unless it had not seen its previous one by then.
     pub(crate) fn record_link_delay(
         &mut self,
@@ -160,10 +179,15 @@ impl State {
             Arc::make_mut(&mut delays.reports).retain(|operator_id, _| voters.find_voter(operator_id).is_some());
         }
         weighted_delays.sort_unstable();
-        let (half_weight, mut cumulative_weight) = (voters.compute_total_weight() / 2, 0);
-        delays.median_ms = weighted_delays.into_iter().find_map(|(link_delay_ms, weight)| {
-            cumulative_weight += weight;
-            (cumulative_weight > half_weight).then_some(link_delay_ms)
-        });
+        delays.median_ms = find_delay_above_weight(weighted_delays, voters.compute_total_weight() / 2);
     }
+}
+
+/// Finds the first delay at which the cumulative weight exceeds `min_weight`.
+fn find_delay_above_weight<T>(weighted_delays: Vec<(T, u64)>, min_weight: u64) -> Option<T> {
+    let mut cumulative_weight = 0;
+    weighted_delays.into_iter().find_map(|(delay, weight)| {
+        cumulative_weight += weight;
+        (cumulative_weight > min_weight).then_some(delay)
+    })
 }

@@ -55,7 +55,7 @@ impl<B: Backend> Engine<B> {
         let start_ms = parent.and_then(|parent| parent.extendable_since_ms).unwrap_or(pending.arrival_ms);
         let absent_ranks = parent.map(|parent| parent.absent_ranks).unwrap_or_default();
         let rank_delay_ms = pending.witness.map_or(0, |witness| absent_ranks.count_timeouts(witness.rank))
-            * self.tip_node().state().pace().witness_timeout_ms;
+            * self.tip_node().pace.witness_timeout_ms;
         let timestamp_ms = self.chain.clock.to_monotonic_ms(pending.timestamp_ms());
         (start_ms + rank_delay_ms)
             .saturating_sub(self.timing.round_trip_ms)

@@ -156,6 +156,9 @@ impl<B: Backend> Engine<B> {
             self.actions.push_back(Action::Persist(StoreWrite::Snapshot(snapshot)));
         }
         self.chain.tree.advance_root(self.now_ms, certificate.target);
+        if certificate.is_lock_quorum() {
+            self.chain.tree.resume_lotteries(self.now_ms);
+        }
         self.adopt_root(proof);
     }
 

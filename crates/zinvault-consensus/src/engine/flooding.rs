@@ -26,6 +26,8 @@ const MAX_FLOODED_BATCH_LENGTH: usize = 48 << 10;
 const MAX_ATTACHED_BYTES: usize = 96 << 10;
 /// A node whose inputs wait this long leaves the votes of others to the grid.
 const MAX_VOTE_QUEUE_DELAY_MS: u64 = 100;
+/// With a shorter vote step, the pause between rounds sets their rate, and the blocks take longer than their finality.
+const MIN_SEEDED_VOTE_STEP_MS: u64 = 100;
 
 /// Returns whether `batch` travels in floods. An audit answer does not: a witness relies on its having been gossiped.
 fn is_flooded(batch: &VerifiedBatch) -> bool {
@@ -70,6 +72,19 @@ impl<B: Backend> Engine<B> {
         peers.extend(Vec::from_iter(self.list_grid_peers().into_iter().filter(is_target)));
         self.relay_flood(peers, Flood { batches: vec![(batch.hash(), batch.to_shared())], votes: Vec::new() });
         is_sufficient
+    }
+
+    /// Starts a flood of this node's `vote` from each grid neighbor that is not among `receivers`.
+    ///
+    /// Where no detour beats the direct links, that replaces most of the mesh's hops with one long link. Elsewhere it
+    /// would only cost messages. Unlike a relay, the flood waits for the signing mark. See `journal/sphere-finality.md`.
+    pub(super) fn flood_own_vote(&mut self, vote: VoteBatch, receivers: &[PeerId]) {
+        let is_mesh_slow = self.get_vote_step_ms() > self.get_pace().link_delay_ms.max(MIN_SEEDED_VOTE_STEP_MS);
+        if is_mesh_slow && self.is_mesh_sufficient() && self.chain.queue_delay.get_average_ms() == 0 {
+            let message = Message::Mesh(MeshMessage::Flood(Arc::new(Flood { batches: Vec::new(), votes: vec![vote] })));
+            let peers = self.list_grid_peers().into_iter().filter(|peer| !receivers.contains(peer));
+            self.actions.extend(peers.map(|peer| Action::Send { peer, message: message.clone() }));
+        }
     }
 
     fn relay_flood(&mut self, peers: Vec<PeerId>, flood: Flood) {

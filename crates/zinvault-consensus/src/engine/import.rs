@@ -151,6 +151,8 @@ impl<B: Backend> Engine<B> {
                 let record = JournalRecord::Block(body.to_stored(witness));
                 self.actions.push_back(Action::Persist(StoreWrite::Journal(record)));
                 let node = TreeNode {
+                    pace: self.compute_route_pace(body.state()),
+                    resume_ms: Some(self.get_block_spacing_ms()).filter(|&ms| ms > 0).map(|ms| self.now_ms + ms),
                     prompt_window_ms: self.get_prompt_window_ms(),
                     gossip_arrival_ms: is_gossiped.then_some(arrival_ms),
                     ..TreeNode::from_block(body, witness)

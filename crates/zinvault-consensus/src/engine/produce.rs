@@ -69,7 +69,7 @@ impl<B: Backend> Engine<B> {
 
     /// Returns the time after which a producer builds an unwitnessed candidate again.
     pub(super) fn get_reissue_interval_ms(&self) -> u64 {
-        2 * self.get_witness_timeout_ms() + self.timing.round_trip_ms
+        2 * self.get_link_timeout_ms() + self.timing.round_trip_ms
     }
 
     pub(super) fn produce_candidate(&mut self) {

@@ -94,8 +94,8 @@ impl<B: Backend> Engine<B> {
     /// A source answers as soon as it can, but others may be faster, so the first retry follows a typical round trip.
     fn compute_pull_timeout_ms(&self, pull_count: u32) -> u64 {
         let pace = self.get_pace();
-        let first_ms = 2 * pace.link_delay_ms.max(pace.round_trip_ms / 3) + self.get_witness_timeout_ms()
-            - pace.witness_timeout_ms;
+        let first_ms =
+            2 * pace.link_delay_ms.max(pace.round_trip_ms / 3) + self.get_link_timeout_ms() - pace.witness_timeout_ms;
         let backoff_ms = pull_count.checked_sub(1).map(|retry_count| first_ms << retry_count);
         backoff_ms.unwrap_or(u64::MAX).min(self.timing.round_trip_ms)
     }

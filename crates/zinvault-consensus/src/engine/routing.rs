@@ -81,8 +81,10 @@ impl<B: Backend> Engine<B> {
         let state = self.chain.tree.root().state();
         let grid_peers = Vec::from_iter(indices.into_iter().filter_map(|index| find_voter_peer(state, voters, index)));
         let peers = self.mesh_links.list_voters().filter(|peer| !grid_peers.contains(peer)).chain(grid_peers.clone());
-        let message = Message::Finality(FinalityMessage::Votes(vote));
-        self.actions.extend(peers.map(|peer| Action::Send { peer, message: message.clone() }));
+        let peers = Vec::from_iter(peers);
+        let message = Message::Finality(FinalityMessage::Votes(vote.clone()));
+        self.actions.extend(peers.iter().map(|&peer| Action::Send { peer, message: message.clone() }));
+        self.flood_own_vote(vote, &peers);
     }
 
     /// Returns whether a message to the voter at `index` needs no dial, which takes three round trips.
@@ -155,7 +157,7 @@ impl<B: Backend> Engine<B> {
             && let [first, later @ ..] =
                 &self.list_witness_indices(&routes.voters, height, self.get_first_present_rank(), DIRECT_RANK_COUNT)[..]
         {
-            let recent_since_ms = self.now_ms.saturating_sub(self.get_witness_timeout_ms());
+            let recent_since_ms = self.now_ms.saturating_sub(self.get_link_timeout_ms());
             let is_recent = |batch: &&_| self.pool.has_arrived_since(batch, recent_since_ms);
             let batches = take_message_batches(body.batches.iter().rev().filter(is_recent));
             self.send_to_voters(&routes.voters, self.list_first_hops(&routes, *first), &build_message(batches));

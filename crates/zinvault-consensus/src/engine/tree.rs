@@ -8,6 +8,7 @@ use zinvault_ledger::block::Block;
 use zinvault_ledger::certificate::BlockRef;
 use zinvault_ledger::header::{Header, WitnessProof};
 use zinvault_ledger::lottery::TicketDraw;
+use zinvault_ledger::pace::Pace;
 use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::state::State;
 use zinvault_seal::Hash;
@@ -67,8 +68,8 @@ pub(crate) struct TreeNode {
     pub witness: Option<WitnessProof>,
     /// The local time from which the block was both known and below the cap. `None` while it is at the cap.
     pub extendable_since_ms: Option<u64>,
-    /// The local time at which the block, having been at the cap, was below it.
-    pub uncapped_ms: Option<u64>,
+    /// The local time from which the lottery counts, if the block has been at the cap or its child is spaced out.
+    pub resume_ms: Option<u64>,
     /// The local time from which a batch for a child was known.
     pub first_batch_ms: Option<u64>,
     /// The local time from which a candidate child was both known and due.
@@ -79,6 +80,8 @@ pub(crate) struct TreeNode {
     pub best_flooded_order: Option<TicketOrder>,
     /// The block's own ticket. It is the default in the first root.
     pub ticket_order: TicketOrder,
+    /// The lottery's durations on this node. See [`super::Engine::compute_route_pace`].
+    pub pace: Pace,
     /// How long this node waits for a prompt candidate child, if that is longer than the pace's window.
     pub prompt_window_ms: u64,
     /// The children's witnesses that had stopped voting when the block arrived.
@@ -92,11 +95,12 @@ pub(crate) struct TreeNode {
 impl TreeNode {
     pub fn new(point: ChainPoint, witness: Option<WitnessProof>) -> Self {
         Self {
+            pace: point.state.pace(),
             point,
             body: None,
             witness,
             extendable_since_ms: None,
-            uncapped_ms: None,
+            resume_ms: None,
             first_batch_ms: None,
             first_candidate_ms: None,
             first_prompt_candidate_ms: None,
@@ -177,9 +181,9 @@ impl TreeNode {
         }
         if self.is_ticket_late(order) {
             let start_ms = self.compute_prompt_due_ms(clock, has_batches).max(self.extendable_since_ms.unwrap_or(0));
-            due_ms = due_ms.max(start_ms.saturating_add(self.prompt_window_ms.max(state.pace().prompt_window_ms)));
+            due_ms = due_ms.max(start_ms.saturating_add(self.prompt_window_ms.max(self.pace.prompt_window_ms)));
         }
-        due_ms.max(self.uncapped_ms.unwrap_or(0).saturating_add(ticket_delay_ms))
+        due_ms.max(self.resume_ms.unwrap_or(0).saturating_add(ticket_delay_ms))
     }
 
     /// Computes the local time from which the verified child `block` counts as a candidate. Sending it early gains nothing.
@@ -284,11 +288,16 @@ impl BlockTree {
         for (key, mut node) in std::mem::take(&mut self.nodes) {
             if key == block || node.header().is_some_and(|header| self.nodes.contains_key(&get_parent_ref(header))) {
                 if node.extendable_since_ms.is_none() {
-                    (node.extendable_since_ms, node.uncapped_ms) = (Some(now_ms), Some(now_ms));
+                    (node.extendable_since_ms, node.resume_ms) = (Some(now_ms), node.resume_ms.max(Some(now_ms)));
                 }
                 self.nodes.insert(key, node);
             }
         }
+    }
+
+    /// Starts every lottery that is spaced out.
+    pub fn resume_lotteries(&mut self, now_ms: u64) {
+        self.nodes.values_mut().for_each(|node| node.resume_ms = node.resume_ms.min(Some(now_ms)));
     }
 
     /// Chooses the highest descendant of `base` that is not held back. A prompt ticket breaks a tie, then the lower
@@ -341,7 +350,7 @@ fn compute_release_ms(
     node: &TreeNode,
     is_extended: impl Fn() -> bool,
 ) -> u64 {
-    let timeout_ms = parent.state().pace().witness_timeout_ms;
+    let timeout_ms = parent.pace.witness_timeout_ms;
     let used_witness = node.header().and_then(|header| header.parent_witness);
     let skipped_rank_count = used_witness.map_or(0, |used| used.rank.saturating_sub(parent.witness_rank()));
     let rank_release_ms = start_ms
@@ -349,7 +358,7 @@ fn compute_release_ms(
     let ticket_release_ms = match parent.first_prompt_candidate_ms {
         _ if !parent.is_ticket_late(node.ticket_order) || is_extended() => 0,
         Some(candidate_ms) => candidate_ms.max(start_ms) + LATE_BLOCK_HOLD_RANK_COUNT * timeout_ms,
-        None => start_ms + parent.state().pace().prompt_window_ms,
+        None => start_ms + parent.pace.prompt_window_ms,
     };
     let timestamp_ms = clock.to_monotonic_ms(node.state().timestamp_ms());
     rank_release_ms.max(ticket_release_ms).max(timestamp_ms.saturating_sub(timeout_ms))

@@ -4,7 +4,7 @@ use zinvault_ledger::batch::VerifiedBatch;
 use zinvault_ledger::crypto::Keyring;
 use zinvault_ledger::header::WitnessProof;
 use zinvault_ledger::ids::Height;
-use zinvault_ledger::lottery::list_witnesses;
+use zinvault_ledger::lottery::{TicketDraw, list_witnesses};
 use zinvault_ledger::state::State;
 use zinvault_ledger::transition::ANSWER_RESERVE_BYTES;
 use zinvault_ledger::voters::VoterSet;
@@ -14,6 +14,9 @@ use super::chain::Chain;
 use crate::backend::Backend;
 use crate::chain_block::ChainBlock;
 use crate::message::Message;
+
+/// A witness waits for distant voters if the best score exceeds this percentage of its mean, as at 14% of the heights.
+const DISTANT_WAIT_SCORE_PERCENT: u64 = 200;
 
 impl<B: Backend> Chain<B> {
     /// Finds the node among the first `rank_count` witnesses of `height`.
@@ -47,7 +50,9 @@ impl<B: Backend> Engine<B> {
             })
             .map(|(key, candidate)| {
                 let order = self.has_fast_blocks().then_some(candidate.ticket_order);
-                (order, self.compute_candidate_due_ms(candidate), *key, candidate.is_complete())
+                let wait_end_ms = order.and_then(|order| self.find_distant_wait_end_ms(order.draw));
+                let due_ms = self.compute_candidate_due_ms(candidate).max(wait_end_ms.unwrap_or(0));
+                (order, due_ms, *key, candidate.is_complete())
             })
             .collect();
         candidates.sort_unstable();
@@ -76,7 +81,7 @@ impl<B: Backend> Engine<B> {
         let timeout_ms = self.get_witness_timeout_ms();
         let first_ms = tip.first_candidate_ms?.max(self.find_collection_end_ms()?);
         // The first witness may get the tip a hop later than this node.
-        let start_ms = first_ms.max(tip.extendable_since_ms? + self.get_pace().link_delay_ms);
+        let start_ms = first_ms.max(tip.extendable_since_ms? + tip.pace.link_delay_ms);
         let next_rank = self.now_ms.saturating_sub(start_ms) / timeout_ms + 1;
         let rank_count = next_rank as usize + 1 + tip.absent_ranks.count_ranks();
         let own_rank = self.chain.find_witness_rank(tip.state().child_voters(), height, rank_count);
@@ -95,6 +100,16 @@ impl<B: Backend> Engine<B> {
         let (tip, window_ms) = (self.tip_node(), self.get_collection_window_ms());
         let start_ms = if window_ms > 0 { tip.compute_prompt_due_ms(self.chain.clock, true) } else { 0 };
         Some((tip.extendable_since_ms? + window_ms).max(start_ms + window_ms / 2))
+    }
+
+    /// Finds the time until which a witness waits for distant voters before it signs a ticket with `draw`.
+    ///
+    /// Their candidates miss the collection window. The higher the best known score, the likelier one of them has a
+    /// better ticket, so waiting at those heights returns the most blocks for its time. See `journal/distant-operators.md`.
+    fn find_distant_wait_end_ms(&self, draw: TicketDraw) -> Option<u64> {
+        let is_beatable = draw.score > TicketDraw::MEAN_BEST_SCORE * DISTANT_WAIT_SCORE_PERCENT / 100;
+        let tip = Some(self.tip_node()).filter(|_| is_beatable)?;
+        Some(tip.extendable_since_ms? + 2 * tip.state().find_distant_delay_ms()?)
     }
 
     /// Refuses `candidate` if it leaves an obligation open whose deadline is near and whose answer has long been

@@ -102,6 +102,18 @@ fn a_minority_can_neither_rush_nor_slow_the_chain() {
 }
 
 #[test]
+fn voters_are_distant_far_above_the_median_and_within_half_a_witness_timeout() {
+    let mut chain = start_chain();
+    report_delays(&mut chain, &[100; 10]);
+    for (delays_ms, expected_ms) in
+        [([165, 100], None), ([166, 100], Some(166)), ([200, 250], Some(250)), ([200, 251], Some(200))]
+    {
+        report_delays(&mut chain, &delays_ms);
+        assert_eq!(chain.state.find_distant_delay_ms(), expected_ms);
+    }
+}
+
+#[test]
 fn an_old_report_cannot_be_replayed() {
     let mut chain = start_chain();
     let old_report = sign_report(&chain, 0, 2_000);

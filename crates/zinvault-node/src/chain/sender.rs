@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use zinvault_consensus::finality::FinalityMessage;
-use zinvault_consensus::{Message, PeerId};
+use zinvault_consensus::{MeshMessage, Message, PeerId};
 use zinvault_net::{Network, Topic};
 
 /// The earliest [`zinvault_net::LINK_REVISION`] of a release that has the near mesh.
@@ -23,9 +23,10 @@ pub(super) fn get_topic(message: &Message) -> Option<Topic> {
 pub(super) fn can_overtake_writes(message: &Message) -> bool {
     match message {
         Message::Finality(message) => matches!(message, FinalityMessage::RelayedVotes(_)),
+        // A flood that is sent rather than relayed has a vote of this node.
+        Message::Mesh(message) => !matches!(message, MeshMessage::Flood(_)),
         Message::Batch(_)
         | Message::GridBatch(_)
-        | Message::Mesh(_)
         | Message::Candidate { .. }
         | Message::GetBlocks { .. }
         | Message::GetBatches { .. }
@@ -64,5 +65,16 @@ impl MessageSender {
     pub fn publish_message(&self, message: &Message) {
         let topic = get_topic(message).expect("the engine publishes only messages that have a topic");
         self.network.publish(topic, message.encode());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn flood_with_an_own_vote_waits_for_the_signing_mark() {
+        let [flood, leave] = [MeshMessage::Flood(Default::default()), MeshMessage::Leave].map(Message::Mesh);
+        assert!(!can_overtake_writes(&flood) && can_overtake_writes(&leave));
     }
 }

@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use zinvault_consensus::{Action, MeshMessage, Message};
+use zinvault_links::LinkModel;
 use zinvault_sim::actors::{Clients, Load};
 use zinvault_sim::adversaries::{Coalition, FloodDropper};
 use zinvault_sim::checks::check_recovery;
@@ -48,6 +49,38 @@ impl Actor for LegacyNodes {
         }
         Some(action)
     }
+}
+
+/// Counts the floods that start with a voter's own vote.
+struct VoteSeedCounter(Rc<Cell<usize>>);
+
+impl Actor for VoteSeedCounter {
+    fn filter_action(&mut self, _: &mut World, index: NodeIndex, action: Action) -> Option<Action> {
+        if let Action::Send { message: Message::Mesh(MeshMessage::Flood(flood)), .. } = &action {
+            let signer_indices = flood.votes.iter().flat_map(|votes| &votes.signatures).map(|(it, _)| usize::from(*it));
+            assert_eq!(Vec::from_iter(signer_indices), [index]);
+            self.0.update(|count| count + 1);
+        }
+        Some(action)
+    }
+}
+
+#[test]
+fn votes_start_from_the_grid_only_where_no_detour_is_faster() {
+    let [independent_count, sphere_count] = [LinkModel::Independent, LinkModel::Sphere].map(|link_model| {
+        // Fewer voters form one row, and send every vote directly.
+        let config = WorldConfig { link_delay_ms: 0..=200, link_model, ..WorldConfig::new(0, 65, 65) };
+        let (mut simulation, count) = (Simulation::new(config), Rc::new(Cell::new(0)));
+        let load = Load { phases: vec![(30_000, 0), (7_000, 300)], mean_file_bytes: 16_000 };
+        let clients = Clients::new(&mut simulation.world, &load);
+        simulation.add_actor(clients);
+        simulation.run_for(load.compute_duration_ms() - 2_000);
+        simulation.add_actor(VoteSeedCounter(count.clone()));
+        simulation.run_for(2_000);
+        assert_eq!(Report::from(simulation.into_metrics()).violations, 0);
+        count.get()
+    });
+    assert!(sphere_count > 5_000 && independent_count < sphere_count / 4, "{sphere_count}, {independent_count}");
 }
 
 /// Returns the report and the number of gossiped batches of deals.

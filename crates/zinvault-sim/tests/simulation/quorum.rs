@@ -47,6 +47,17 @@ fn only_the_side_with_a_quorum_finalizes() {
     assert_recovery(simulation);
 }
 
+/// Seven of ten voters are a quorum but no lock quorum, so six blocks fit into each conflict wait of 16 s.
+#[test]
+fn blocks_are_spread_over_the_conflict_wait() {
+    let simulation = run_uploads_after(|simulation| {
+        (7..10).for_each(|index| simulation.world.stop_node(index));
+        simulation.world.metrics.block_intervals_ms.clear();
+    });
+    let intervals_ms = &simulation.world.metrics.block_intervals_ms[12..36];
+    assert!(intervals_ms.iter().all(|&interval_ms| interval_ms >= 16_000 / 6), "{intervals_ms:?}");
+}
+
 #[test]
 fn network_resumes_a_day_after_losing_power() {
     let simulation = run_uploads_after(|simulation| {

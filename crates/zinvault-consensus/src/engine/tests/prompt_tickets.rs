@@ -1,5 +1,7 @@
 //! The choice among prompt tickets, and what a late ticket may win.
 
+use zinvault_ledger::lottery::TicketDraw;
+use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::records::OperatorAction;
 use zinvault_ledger::test_utils::{TestChain, derive_operator_id};
 use zinvault_ledger::transition::BuiltBlock;
@@ -21,7 +23,10 @@ struct Draw {
 
 /// Varies the producer of the first block until the lottery on it has two prompt tickets and a late one.
 fn find_draw() -> Draw {
-    let genesis_chain = start_chain();
+    find_draw_on(&start_chain())
+}
+
+fn find_draw_on(genesis_chain: &TestChain) -> Draw {
     let try_producer = |index| {
         let mut chain = genesis_chain.clone();
         let parent = chain.produce_block_from(chain.draw_ticket(derive_operator_id(index), None)?, Vec::new());
@@ -43,8 +48,8 @@ fn deliver_parent(probe: &mut Probe, draw: &Draw) {
 }
 
 #[test]
-fn witness_takes_the_best_ticket_that_arrives_within_three_quarters_of_a_vote_step() {
-    for (arrival_delay_ms, is_best_in_time) in [(89, true), (91, false)] {
+fn witness_takes_the_best_ticket_that_arrives_within_half_a_vote_step_and_20_ms() {
+    for (arrival_delay_ms, is_best_in_time) in [(79, true), (81, false)] {
         let draw = find_draw();
         let mut probe = start_witness(&draw.chain, 2, 0);
         probe.engine.vote_step.record_precommit(0, 1, 0);
@@ -57,6 +62,60 @@ fn witness_takes_the_best_ticket_that_arrives_within_three_quarters_of_a_vote_st
         probe.advance_to(probe.now_ms + 1);
         let expected = if is_best_in_time { &draw.best } else { &draw.second };
         assert_eq!(take_witnessed_hashes(&mut probe), [expected.block.compute_hash()]);
+    }
+}
+
+#[test]
+fn second_witness_waits_for_the_measured_routes_and_not_for_the_slowest_links() {
+    let chain = TestChain::new(Parameters { seal_rounds: 1, ..Parameters::production() }, OPERATOR_COUNT, 1);
+    let draw = find_draw_on(&chain);
+    // A link delay and a witness timeout: without a vote step, for one of 200 ms, and at the lower bound.
+    for (vote_step_ms, expected_wait_ms) in [(0, 2_000 + 4_000), (200, 300 + 900), (10, 166 + 500)] {
+        let mut probe = start_witness(&draw.chain, 2, 1);
+        probe.engine.vote_step.record_precommit(0, 1, 0);
+        probe.engine.vote_step.record_certified_height(vote_step_ms, 1);
+        deliver_parent(&mut probe, &draw);
+        probe.take_actions();
+        probe.deliver_message(&build_candidate_message(&draw.best));
+        assert_signs_after(&mut probe, expected_wait_ms, &draw.best);
+    }
+}
+
+fn assert_signs_after(probe: &mut Probe, wait_ms: u64, expected: &BuiltBlock) {
+    if wait_ms > 0 {
+        probe.advance_to(probe.now_ms + wait_ms - 1);
+        assert_eq!(take_witnessed_hashes(probe), [], "signed before {wait_ms} ms");
+        probe.advance_to(probe.now_ms + 1);
+    }
+    assert_eq!(take_witnessed_hashes(probe), [expected.block.compute_hash()], "not signed after {wait_ms} ms");
+}
+
+#[test]
+fn witness_waits_a_round_trip_of_the_distant_voters_only_before_it_signs_a_high_score() {
+    for (last_delay_ms, scores, expected_wait_ms) in [(100, 2..3, 200), (100, 0..2, 0), (30, 2..3, 0)] {
+        let genesis_chain = start_chain();
+        let reports = Vec::from_iter((0..OPERATOR_COUNT).map(|index| {
+            let link_delay_ms = if index == 0 { last_delay_ms } else { 20 };
+            genesis_chain
+                .sign_operator_action(derive_operator_id(index), OperatorAction::ReportLinkDelay { link_delay_ms })
+        }));
+        let try_producers = |pair_index: usize| {
+            let mut chain = genesis_chain.clone();
+            let [parent_id, child_id] =
+                [pair_index / OPERATOR_COUNT, pair_index % OPERATOR_COUNT].map(derive_operator_id);
+            let parent = chain.produce_block_from(chain.draw_ticket(parent_id, None)?, reports.clone());
+            let template = chain.draw_ticket(child_id, chain.witness_tip(0))?;
+            let score = chain.state.evaluate_ticket(&child_id, &template.ticket)?.score / TicketDraw::MEAN_BEST_SCORE;
+            scores.contains(&score).then(|| (chain.build_block(template, Vec::new()), parent, chain))
+        };
+        let (child, parent, chain) = (0..OPERATOR_COUNT.pow(2)).find_map(try_producers).unwrap();
+        let mut probe = start_witness(&chain, 2, 0);
+        probe.advance_to(child.block.header().timestamp_ms);
+        reports.iter().for_each(|report| drop(probe.deliver_message(&Message::Batch(report.to_shared()))));
+        probe.deliver_block(&chain, &parent, 0);
+        probe.take_actions();
+        probe.deliver_message(&build_candidate_message(&child));
+        assert_signs_after(&mut probe, expected_wait_ms, &child);
     }
 }
 
