@@ -5,6 +5,7 @@ use rand_chacha::ChaCha8Rng;
 use zinvault_ledger::ids::{Height, Tick, VolumeId};
 use zinvault_ledger::pace::Pace;
 use zinvault_ledger::parameters::Parameters;
+use zinvault_ledger::upload_order::VolumeRole;
 use zinvault_wire::UploadOrder;
 
 use crate::{Router, Window};
@@ -56,6 +57,8 @@ impl Context {
     pub fn set_upload_order(&mut self, order: UploadOrder) {
         let max_round_trip_ms = Pace::new(&self.parameters, u64::MAX).round_trip_ms;
         self.window.round_trip_ms = order.round_trip_ms.min(max_round_trip_ms);
+        self.window.active_volume_count =
+            order.volumes.iter().filter(|volume| !volume.is_bulk && volume.role == VolumeRole::Active).count();
         let is_listed = |volume_id| order.volumes.iter().any(|volume| volume.volume_id == volume_id);
         self.router.released_volumes.check_order(self.now_ms, order.tip_height, is_listed);
         self.router.set_volumes(order.volumes);

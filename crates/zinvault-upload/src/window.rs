@@ -8,6 +8,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use zinvault_ledger::ids::AccountId;
+use zinvault_ledger::upload_order::MIN_ACTIVE_VOLUMES;
 use zinvault_wire::MIN_BODY_BYTES_PER_SECOND;
 
 use crate::LatencyEstimate;
@@ -43,8 +44,11 @@ const MAX_PACING_GAP_US: u64 = 300_000;
 const MAX_LIGHT_SLOT_COUNT: u64 = 4;
 /// The most files of one account that pass its others, however many flows it has.
 const MAX_PASSING_SLOT_COUNT: u64 = 16;
-/// A flow is a migration while its small files in the window exceed these bytes, or this many of them wait.
-const MIGRATION_BYTES: u64 = 16 << 20;
+/// A flow is a migration while its small files in the window exceed these bytes for each active ordinary volume.
+const MIGRATION_BYTES_PER_VOLUME: u64 = 4 << 20;
+/// Further volumes do not count, since a flow's own load adds some.
+const MAX_COUNTED_VOLUMES: usize = 12;
+/// It also is one while this many of those files wait.
 const MIGRATION_WAITING_COUNT: u64 = 256;
 /// Migrations keep this fraction of their limit, however busy the other flows are.
 const MIGRATION_SHARE_DIVISOR: u64 = 4;
@@ -183,6 +187,8 @@ pub struct Window {
     unloaded_latency_ms: u64,
     /// Grows with the delays between the holders.
     pub(crate) round_trip_ms: u64,
+    /// Of the ordinary class.
+    pub(crate) active_volume_count: usize,
     /// The latest start of a transfer that has been acknowledged.
     acknowledged_start_ms: u64,
     next_hedge_ms: u64,
@@ -208,6 +214,7 @@ impl Default for Window {
             min_latency_ms: u64::MAX,
             unloaded_latency_ms: 0,
             round_trip_ms: 0,
+            active_volume_count: 0,
             acknowledged_start_ms: 0,
             next_hedge_ms: 0,
             pacing_rate: None,
@@ -249,10 +256,10 @@ impl Window {
     /// Returns whether the flow's backlog is so long that its files go to the bulk volumes, away from the filings.
     pub(crate) fn is_migrating(&self, account_id: AccountId, flow_id: FlowId) -> bool {
         let flow = self.flows.get(&(account_id, flow_id));
+        let volume_count = self.active_volume_count.clamp(MIN_ACTIVE_VOLUMES, MAX_COUNTED_VOLUMES) as u64;
+        let max_bytes = volume_count.saturating_mul(MIGRATION_BYTES_PER_VOLUME);
         flow_id == BACKGROUND_FLOW_ID
-            || flow.is_some_and(|flow| {
-                flow.counted_bytes > MIGRATION_BYTES || flow.waiting_count >= MIGRATION_WAITING_COUNT
-            })
+            || flow.is_some_and(|flow| flow.counted_bytes > max_bytes || flow.waiting_count >= MIGRATION_WAITING_COUNT)
     }
 
     /// Returns the next slot that may start. Call it until it returns `None` after each queued or released slot.

@@ -429,6 +429,25 @@ fn migration_uses_the_bulk_volumes_and_its_overload_delays_no_filing_of_its_acco
 }
 
 /// Starts a pass, and returns it with the target of its first request, which must carry the bytes.
+#[test]
+fn busy_flow_remains_a_filing_up_to_a_share_of_the_active_volumes() {
+    for (active_count, expected_count) in [(4, 16), (9, 36), (100, 48)] {
+        let volumes = (0..=active_count).map(|index| UploadVolume {
+            volume_id: index.into(),
+            entry_holder_id: OperatorId([index; 32]),
+            is_bulk: index == 0,
+            role: VolumeRole::Active,
+        });
+        let mut fixture = Fixture::new(1 << 20);
+        fixture.context.set_upload_order(UploadOrder { volumes: volumes.collect(), ..UploadOrder::default() });
+        let file_count = (1..100).find(|_| {
+            fixture.upload.enqueue_pass(&mut fixture.context);
+            fixture.run_next_upload(1 << 20) == 0
+        });
+        assert_eq!(file_count, Some(expected_count));
+    }
+}
+
 fn start_transfer(fixture: &mut Fixture, mut pass: SendPass) -> (SendPass, Target) {
     let [PassAction::StartTransfer(target)] = fixture.take_actions(&mut pass)[..] else { panic!("no transfer starts") };
     (pass, target)
