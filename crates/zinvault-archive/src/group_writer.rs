@@ -67,7 +67,7 @@ mod tests {
         let (directory, writer) = (tempfile::tempdir().unwrap(), GroupWriter::default());
         let write_file = |index: usize| {
             let path = directory.path().join(index.to_string());
-            writer.write_file(FileWrite { path, content: Vec::new(), may_replace: false })
+            writer.write_file(FileWrite { path, content: Vec::new(), may_replace: false, modified_time: None })
         };
         let (existing_index, file_count) = (7, MAX_GROUP_LENGTH + 50);
         write_file(existing_index).await.unwrap();

@@ -1,6 +1,8 @@
 //! An account's files as a whole: storing directories, restoring and renewing them, and what they cost.
 
+mod bagit;
 mod download;
+mod empty_directories;
 mod expiry;
 mod group_writer;
 mod naming;
@@ -27,6 +29,7 @@ use std::time::Duration;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use zinvault_ledger::ids::{Credits, FileId};
 
+pub use bagit::{ValidatedFiles, validate_bag};
 pub use download::{Decryption, download_content, download_file};
 pub use expiry::{Expiries, OwnedFile};
 pub use privacy::{Privacy, hash_plaintext};
@@ -73,6 +76,8 @@ pub enum ArchiveError {
     Timeout { timeout_s: u64 },
     #[error("nothing was stored, since {paths:?} contain no files")]
     NoFiles { paths: Vec<PathBuf> },
+    #[error("nothing was stored, since {path:?} is no valid bag; it has {problem_count} problems:\n  {problems}")]
+    InvalidBag { path: PathBuf, problem_count: usize, problems: String },
     #[error("the account's catalog has no path or file id {path:?}; `zinvault ls` lists them")]
     UnknownPath { path: String },
     #[error(

@@ -12,7 +12,7 @@ use zinvault_client::FileDigest;
 use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::FileId;
 
-use super::scan::{Root, Scan, ScannedContent};
+use super::scan::{LocalFile, Root, Scan, ScannedContent};
 use super::{ArchiveError, ArchivePath, IoContext, run_blocking};
 
 /// What storing a tree under some name would do to the current entries.
@@ -193,7 +193,7 @@ pub(super) fn build_naming(
     path: Option<&ArchivePath>,
     old_entry: Option<&Entry>,
     file_id: FileId,
-    plaintext: Option<&FileDigest>,
+    local_file: &LocalFile,
     root: &Root,
 ) -> Naming {
     let is_shared = |entry: &&Entry| entry.digest.file_id == file_id && is_foreign(entry, root);
@@ -201,7 +201,10 @@ pub(super) fn build_naming(
     let equal_entry = old_entry.filter(|entry| entry.digest.file_id == file_id);
     let mut attributes =
         shared_entry.map_or_else(|| build_attributes(root, equal_entry), |entry| entry.attributes.clone());
-    attributes.set_plaintext(plaintext);
+    attributes.set_plaintext(local_file.plaintext.as_deref());
+    if shared_entry.is_none() {
+        attributes.headers.insert(Attributes::MODIFIED_TIME_KEY.into(), local_file.modified_ns.to_string());
+    }
     Naming { path: path.map(|path| path.as_bytes().into()), attributes }
 }
 
@@ -258,7 +261,7 @@ fn is_from_earlier_shape(entry: &Entry, path: &[u8], root: &Root, is_ambiguous: 
 pub(super) async fn describe_local_file(
     view: &View,
     deal: &DealEntry,
-    plaintext: Option<&FileDigest>,
+    local_file: &LocalFile,
     path: Option<&ArchivePath>,
     root: &Root,
 ) -> Change {
@@ -272,7 +275,7 @@ pub(super) async fn describe_local_file(
         old_entry = view.find_entry(path).await;
     }
     change.append(
-        view.describe_upload(deal, build_naming(path, old_entry.as_ref(), deal.file_id, plaintext, root)).await,
+        view.describe_upload(deal, build_naming(path, old_entry.as_ref(), deal.file_id, local_file, root)).await,
     );
     change
 }
@@ -285,7 +288,7 @@ pub(super) fn build_local_write(
     content: &ScannedContent,
     root: &Root,
 ) -> Write {
-    let naming = build_naming(path, old_entry, content.digest.file_id, content.plaintext.as_deref(), root);
+    let naming = build_naming(path, old_entry, content.digest.file_id, &content.to_local_file(), root);
     Write { guard: path.map(|_| view.get_guard()), ..naming.into() }
 }
 
@@ -318,7 +321,7 @@ mod tests {
             deal: MemoryStore::build_deal(1),
             path: Some(path),
             root: root.into(),
-            plaintext: None,
+            local_file: LocalFile::default(),
             expired_deal: None,
         }];
         write_change(catalog, describe_files(&view, &files, true).await).await;
@@ -427,7 +430,8 @@ mod tests {
             for local_path in ["restored", "records"] {
                 list_file(&catalog, Path::new(local_path), "records", "records/filing").await;
             }
-            let expected = if is_equal { object.attributes } else { Attributes::default() };
+            let mut expected = if is_equal { object.attributes } else { Attributes::default() };
+            expected.headers.insert(Attributes::MODIFIED_TIME_KEY.into(), "0".into());
             let entry = catalog.get_local_view().find_entry(&object.path).await.unwrap();
             assert_eq!(entry.attributes, Attributes { origin: compute_origin(Path::new("records")), ..expected });
         }

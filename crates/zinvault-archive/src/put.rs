@@ -28,7 +28,8 @@ use super::put_progress::FileProgress;
 use super::scan::{Root, Scan, ScanTotals, ScannedContent, ScannedFile};
 use super::stable_file::QUIET_PERIOD;
 use super::{
-    Archive, ArchiveError, ArchivePath, DEFAULT_TIMEOUT_TIME_UNITS, IoContext, Privacy, PutProgress, run_blocking,
+    Archive, ArchiveError, ArchivePath, DEFAULT_TIMEOUT_TIME_UNITS, IoContext, Privacy, PutProgress, ValidatedFiles,
+    run_blocking,
 };
 
 /// Bounds the memory of a run. It allows 120,000 files a minute with receipts after 12 s, and 17,000 after 82 s.
@@ -53,6 +54,8 @@ pub struct PutOptions {
     /// The client's own key file and data directory. They and the receipt directory are never stored.
     pub excluded_paths: Vec<PathBuf>,
     pub privacy: Privacy,
+    /// The results of [`validate_bag`](crate::validate_bag) for the given paths that are bags.
+    pub validated_files: Arc<ValidatedFiles>,
     /// How long a file must be unchanged to count as complete.
     pub quiet_period: Duration,
 }
@@ -67,6 +70,7 @@ impl PutOptions {
             excluded_paths: config.key_file.iter().chain(&config.data_dir).cloned().collect(),
             privacy: Privacy { prefixes: config.encrypt_prefixes.clone(), ..Privacy::default() },
             quiet_period: QUIET_PERIOD,
+            validated_files: Arc::default(),
         }
     }
 }
@@ -150,6 +154,10 @@ impl Archive {
             let listing = run.list_files(futures::stream::poll_fn(move |context| receiver.poll_recv(context))).boxed();
             let ((), result, ()) = tokio::join!(run.store_files(scan.clone(), sender), listing, run.absorb_listings());
             result.map_err(|error| ArchiveError::Unpublished(error.into()))?;
+            if keeps_paths && options.store_manifest {
+                let result = apply_timeout(options.timeout, self.store_empty_directories(scan.clone())).await;
+                result.map_err(|error| ArchiveError::Unpublished(error.into()))?;
+            }
             let revoked_roots = scan.roots.iter().filter(|root| root.is_revoked());
             let unlisted_paths = Vec::from_iter(revoked_roots.map(|root| root.path.clone()));
             if unlisted_paths.is_empty() {
@@ -186,7 +194,7 @@ impl Archive {
         let excluded_paths = [&options.excluded_paths[..], &[self.receipts.directory().to_owned()]].concat();
         let catalog_directory = self.client.get_catalog_directory(&self.account.id);
         let (mut scan, view) = (Scan::new(&excluded_paths, self.client.network()), self.catalog()?.fetch_view().await?);
-        scan.quiet_period = options.quiet_period;
+        (scan.quiet_period, scan.validated_files) = (options.quiet_period, options.validated_files.clone());
         let root_paths = scan.remove_excluded_paths(paths, catalog_directory.as_deref().and_then(Path::parent));
         let roots = match &options.root_name {
             None if options.store_manifest => select_roots(&scan, &root_paths, &view).await?,
@@ -333,7 +341,7 @@ impl Run {
             let saved_file = SavedFile {
                 deal: *receipt.entry(),
                 path: self.get_archive_path(file).cloned(),
-                plaintext: file.content.plaintext.clone(),
+                local_file: file.content.to_local_file(),
                 root: file.root.clone(),
                 expired_deal: file.content.expired_deal.clone(),
             };

@@ -63,7 +63,7 @@ impl Archive {
         report_failure: impl Fn(FileReport),
     ) -> Result<(Quote, bool), ArchiveError> {
         let (mut quote, mut new_file_ids, mut saved_files) = (Quote::default(), HashSet::new(), Vec::new());
-        let (catalog, mut batches) = (self.catalog()?, scan.hash_files(self).chunks(MAX_CONCURRENT_QUOTES));
+        let (catalog, mut batches) = (self.catalog()?, scan.clone().hash_files(self).chunks(MAX_CONCURRENT_QUOTES));
         let (view, mut is_unchanged) = (catalog.get_local_view(), true);
         let mut quote_files = async |files: Vec<SavedFile>| {
             let change = describe_files(&view, &files, !attaches_entries).await;
@@ -102,7 +102,7 @@ impl Archive {
                     saved_files.push(SavedFile {
                         deal,
                         path: path.cloned(),
-                        plaintext: content.plaintext,
+                        local_file: content.to_local_file(),
                         root,
                         expired_deal: content.expired_deal,
                     });
@@ -113,6 +113,9 @@ impl Archive {
             }
         }
         quote.manifest_price += quote_files(saved_files).await?;
+        if options.store_manifest {
+            quote.manifest_price += self.quote_empty_directories(scan).await?;
+        }
         quote.manifest_price += match catalog.quote_absorption().await? {
             0 if quote.manifest_price > 0 => catalog.quote_compaction().await?,
             price => price,

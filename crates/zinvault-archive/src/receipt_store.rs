@@ -188,7 +188,7 @@ impl ReceiptStore {
             self.save_chain_proof(&receipt).await?;
         }
         let content = encode_document(&receipt, form).with_path("write", &path)?;
-        let write = FileWrite { path: path.clone(), content, may_replace: true };
+        let write = FileWrite { path: path.clone(), content, may_replace: true, modified_time: None };
         self.writer.write_file(write).await.with_path("write", &path).map(|()| path)
     }
 

@@ -5,6 +5,7 @@ use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::panic::resume_unwind;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use futures::StreamExt;
 use tokio_util::task::AbortOnDropHandle;
@@ -17,6 +18,7 @@ use zinvault_client::wire::SEGMENT_LENGTH;
 use zinvault_fs::{FileWrite, publish_new_file};
 
 use super::download::download_to_temporary_file;
+use super::empty_directories::restore_empty_directories;
 use super::group_writer::GroupWriter;
 use super::output_path::PathLimits;
 use super::privacy::hash_plaintext;
@@ -51,9 +53,12 @@ impl Archive {
                 return;
             }
             let (file, is_private) = (ManifestEntry { path: output_path, digest: entry.digest }, entry.is_private());
+            let modified_time = entry.attributes.get_modified_time();
             // A task for each file spreads the verification and the encoding of receipts over the cores.
             let (archive, directory, writer) = (self.clone(), output_directory.to_owned(), writer.clone());
-            let task = tokio::spawn(async move { archive.restore_file(&file, is_private, &directory, &writer).await });
+            let task = tokio::spawn(async move {
+                archive.restore_file(&file, is_private, modified_time, &directory, &writer).await
+            });
             let result = AbortOnDropHandle::new(task).await.unwrap_or_else(|error| resume_unwind(error.into_panic()));
             let is_dropped = matches!(result, Err(ArchiveError::Client(ClientError::NotFound { .. })));
             if is_dropped && entry.expires_at_ms.is_none_or(|expiry_ms| expiry_ms <= get_current_time_ms()) {
@@ -71,6 +76,9 @@ impl Archive {
             })
             .for_each_concurrent(MAX_CONCURRENT_FILES, restore_entry)
             .await;
+        for path in restore_empty_directories(view, tree_path, (output_directory, limits), report_file).await {
+            directories.extend(path.as_path().ancestors().skip(1).map(|path| output_directory.join(path)));
+        }
         remove_partial_files(view, output_directory, &directories).await?;
         run_blocking(move || sync_directories(&directories)).await
     }
@@ -80,10 +88,11 @@ impl Archive {
         &self,
         entry: &ManifestEntry,
         is_private: bool,
+        modified_time: Option<SystemTime>,
         output_directory: &Path,
         writer: &GroupWriter,
     ) -> Result<StoredFile, ArchiveError> {
-        Box::pin(self.restore_content(entry, is_private, output_directory, writer)).await?;
+        Box::pin(self.restore_content(entry, is_private, modified_time, output_directory, writer)).await?;
         let mut receipts = match Box::pin(self.client.wait_for_receipts(entry.digest.file_id, self.account.id)).await {
             // Another account's published manifest lists that account's files.
             Err(ClientError::NotFound { file_id }) => vec![Box::pin(self.client.get_receipt(file_id, None)).await?],
@@ -100,6 +109,7 @@ impl Archive {
         &self,
         entry: &ManifestEntry,
         is_private: bool,
+        modified_time: Option<SystemTime>,
         output_directory: &Path,
         writer: &GroupWriter,
     ) -> Result<(), ArchiveError> {
@@ -122,10 +132,11 @@ impl Archive {
         };
         if reader.size() > SEGMENT_LENGTH {
             let file = download_to_temporary_file(reader, &path).await?;
+            modified_time.map_or(Ok(()), |time| file.as_file().set_modified(time)).with_path("restore", &path)?;
             return run_blocking(move || publish_new_file(file, &path).with_path("restore", &path)).await;
         }
         let content = reader.read_to_vec().await?;
-        let write = FileWrite { path: path.clone(), content, may_replace: false };
+        let write = FileWrite { path: path.clone(), content, may_replace: false, modified_time };
         writer.write_file(write).await.with_path("restore", &path)
     }
 }
@@ -181,7 +192,7 @@ fn prepare_destination(output_directory: &Path, entry: &ManifestEntry, secrets: 
 }
 
 /// Follows no symbolic link, since one could lead out of `output_directory`.
-fn create_parent_directories(output_directory: &Path, path: &ArchivePath) -> io::Result<()> {
+pub(super) fn create_parent_directories(output_directory: &Path, path: &ArchivePath) -> io::Result<()> {
     let mut directory = output_directory.to_owned();
     for name in path.as_path().parent().into_iter().flatten() {
         directory.push(name);

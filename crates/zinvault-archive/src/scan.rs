@@ -22,7 +22,8 @@ use zinvault_ledger::ids::{Credits, FileId};
 
 use super::stable_file::{QUIET_PERIOD, hash_stable_file};
 use super::{
-    Archive, ArchiveError, ArchivePath, IoContext, MAX_CONCURRENT_LOOKUPS, Privacy, ReceiptStore, run_blocking,
+    Archive, ArchiveError, ArchivePath, IoContext, MAX_CONCURRENT_LOOKUPS, Privacy, ReceiptStore, ValidatedFiles,
+    run_blocking,
 };
 
 const MAX_CONCURRENT_HASHES: usize = 8;
@@ -51,6 +52,15 @@ pub(super) struct ScannedContent {
     pub expired_deal: Option<Box<DealEntry>>,
 }
 
+/// What the catalog keeps of a local file beside its stored content.
+#[derive(Default)]
+pub(crate) struct LocalFile {
+    /// Set for a private file.
+    pub plaintext: Option<Box<FileDigest>>,
+    /// Since the Unix epoch.
+    pub modified_ns: i128,
+}
+
 pub(super) struct WalkedFile {
     pub path: PathBuf,
     pub size: u64,
@@ -76,6 +86,8 @@ pub(super) struct Scan {
     excluded_files: Vec<(u64, u64)>,
     pub network: Network,
     pub privacy: Privacy,
+    /// A file that has another version fails.
+    pub validated_files: Arc<ValidatedFiles>,
     pub quiet_period: Duration,
     /// The account's current secret, and then its former ones. Empty if no file is private.
     pub secrets: Arc<[AccountSecret]>,
@@ -103,6 +115,10 @@ impl WalkedFile {
 }
 
 impl ScannedContent {
+    pub fn to_local_file(&self) -> LocalFile {
+        LocalFile { plaintext: self.plaintext.clone(), modified_ns: self.version.get_modified_ns() }
+    }
+
     /// Returns the hash of the local file.
     pub fn get_content_id(&self) -> FileId {
         self.plaintext.as_deref().unwrap_or(&self.digest).file_id
@@ -131,6 +147,7 @@ impl Scan {
             network: network.clone(),
             privacy,
             quiet_period: QUIET_PERIOD,
+            validated_files: Arc::default(),
             secrets: Arc::default(),
         }
     }
@@ -157,6 +174,7 @@ impl Scan {
             excluded_files: self.excluded_files.clone(),
             network: self.network.clone(),
             privacy: self.privacy.clone(),
+            validated_files: self.validated_files.clone(),
             secrets: self.secrets.clone(),
         }
     }
@@ -192,10 +210,16 @@ impl Scan {
                 (hash_file(&path, quiet_period, archive_path, secrets, &receipts), path, is_root, root)
             })
         };
-        let select_content = move |(candidates, path, is_root, root): (Result<_, _>, _, _, _)| {
-            let archive = archive.clone();
+        let validated_files = self.validated_files.clone();
+        let select_content = move |(candidates, path, is_root, root): (Result<_, _>, PathBuf, _, _)| {
+            let (archive, validated_version) = (archive.clone(), validated_files.get(&path).copied());
             async move {
-                let content = async { archive.select_ciphertext(candidates?).await }.await;
+                let content = match async { archive.select_ciphertext(candidates?).await }.await {
+                    Ok(content) if validated_version.is_some_and(|version| version != content.version) => {
+                        Err(io::Error::other("it has changed since its bag was validated")).with_path("store", &path)
+                    }
+                    result => result,
+                };
                 ScannedFile { path, is_root, root, content }
             }
             .boxed()
@@ -227,7 +251,7 @@ impl Scan {
         })
     }
 
-    fn is_excluded(&self, path: &Path) -> bool {
+    pub fn is_excluded(&self, path: &Path) -> bool {
         path.metadata().is_ok_and(|metadata| self.excluded_files.contains(&get_identity(&metadata)))
     }
 

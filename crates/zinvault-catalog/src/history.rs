@@ -8,7 +8,9 @@ use zinvault_client::ClientError;
 use zinvault_ledger::ids::FileId;
 
 use super::manifest_terms::MAX_CONCURRENT_LOOKUPS;
-use super::records::{DELETION_SECTION, NAME_SECTION, NONCE_LENGTH, decode_labelled_value, decode_value};
+use super::records::{
+    DELETION_SECTION, EMPTY_DIRECTORY_SECTION, NAME_SECTION, NONCE_LENGTH, decode_labelled_value, decode_value,
+};
 use super::snapshot::Snapshot;
 use super::tree::{Sources, Table, UNASSIGNED_TIME, split_time};
 use super::{Attributes, Catalog, Change, Entry, ListedFile, Origin, PathVersion, View, get_real_time, is_at_or_below};
@@ -165,6 +167,8 @@ impl View {
             change.repeat_entry(&Entry::new(path, &result?, attributes, modified_at_ms));
             table.insert_records(change.0);
         }
+        let directories = self.sources.read_records([&[EMPTY_DIRECTORY_SECTION], tree_path].concat()).await;
+        table.insert_records(directories.into_iter().filter(|(_, value)| split_time(value).0 <= time_ms));
         Ok(View { sources: Sources { runs: [].into(), tables: vec![table], ..self.sources.clone() }, ..self.clone() })
     }
 }

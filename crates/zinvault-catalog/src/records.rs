@@ -5,6 +5,7 @@
 //! | `B` name | whether the bucket exists |
 //! | `C` time, previous head | the price of one commit |
 //! | `D` nonce, path | perhaps a token's name; the path was deleted |
+//! | `E` path | nothing; `put` has found that directory empty |
 //! | `F` file id, 0, height | a [`ListedDeal`] |
 //! | `F` file id, 1, path | as with 3, in a catalog of protocol version 2 |
 //! | `F` file id, 2 | the proofs of the first receipt |
@@ -27,6 +28,7 @@ use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use zinvault_client::FileDigest;
@@ -42,6 +44,7 @@ use crate::time::format_timestamp;
 pub(crate) const BUCKET_SECTION: u8 = b'B';
 pub(crate) const CHARGE_SECTION: u8 = b'C';
 pub(crate) const DELETION_SECTION: u8 = b'D';
+pub(crate) const EMPTY_DIRECTORY_SECTION: u8 = b'E';
 pub(crate) const FILE_SECTION: u8 = b'F';
 pub(crate) const NAME_SECTION: u8 = b'N';
 pub(crate) const RENEWAL_SECTION: u8 = b'R';
@@ -180,6 +183,15 @@ pub struct Attributes {
 impl Attributes {
     /// The key in `headers` for the length of the path's prefix that `put --as` has chosen. It is no S3 header.
     pub const ROOT_LENGTH_KEY: &str = "x-zinvault-root-length";
+    /// The key in `headers` for the local file's modification time, in nanoseconds since the Unix epoch. It is no S3 header.
+    pub const MODIFIED_TIME_KEY: &str = "x-zinvault-mtime";
+
+    /// Returns the modification time of the local file that `put` has stored.
+    pub fn get_modified_time(&self) -> Option<SystemTime> {
+        let time_ns: i128 = self.headers.get(Self::MODIFIED_TIME_KEY)?.parse().ok()?;
+        let distance = Duration::from_nanos(time_ns.unsigned_abs().try_into().ok()?);
+        if time_ns < 0 { UNIX_EPOCH.checked_sub(distance) } else { UNIX_EPOCH.checked_add(distance) }
+    }
     /// The key in `headers` for the name of the gateway's token that has written the version. It is no S3 header.
     pub const TOKEN_KEY: &str = "x-zinvault-token";
 
@@ -526,6 +538,11 @@ impl Change {
     /// States that `put` has started a directory under `name`, which had no paths below it.
     pub fn mark_directory(&mut self, name: &[u8]) {
         self.add_record(build_key(DIRECTORY_SECTION, name), 0, 0, &());
+    }
+
+    /// States that the directory `path` exists without any path below it. It gets the time of the write's position.
+    pub fn add_empty_directory(&mut self, path: &[u8]) {
+        self.add_record(build_key(EMPTY_DIRECTORY_SECTION, path), UNASSIGNED_TIME, 0, &());
     }
 
     /// The inverted height makes the earliest receipt win.

@@ -10,8 +10,8 @@ use zinvault_ledger::ids::{Credits, FileId};
 
 use super::manifest_terms::TermCache;
 use super::records::{
-    BUCKET_SECTION, CHARGE_SECTION, DIRECTORY_SECTION, FILE_SECTION, NAME_SECTION, RENEWAL_SECTION, Rank,
-    SUCCESS_SECTION, build_deal_key, build_key, decode_value,
+    BUCKET_SECTION, CHARGE_SECTION, DIRECTORY_SECTION, EMPTY_DIRECTORY_SECTION, FILE_SECTION, NAME_SECTION,
+    RENEWAL_SECTION, Rank, SUCCESS_SECTION, build_deal_key, build_key, decode_value,
 };
 use super::snapshot::Snapshot;
 use super::tree::{Cursor, Sources};
@@ -217,6 +217,17 @@ impl View {
     pub async fn is_stored_directory(&self, name: &[u8]) -> bool {
         self.sources.get_value(build_key(DIRECTORY_SECTION, name)).await.is_some()
             || self.has_directory_confirmation(name).await
+    }
+
+    /// Returns whether [`Change::add_empty_directory`] has added `path`.
+    pub async fn has_empty_directory(&self, path: &[u8]) -> bool {
+        self.sources.get_value(build_key(EMPTY_DIRECTORY_SECTION, path)).await.is_some()
+    }
+
+    /// Lists the paths of [`Change::add_empty_directory`] at and below `tree_path`. Files may have joined or replaced them.
+    pub async fn list_empty_directories(&self, tree_path: &[u8]) -> Vec<Vec<u8>> {
+        let records = self.sources.read_records(build_key(EMPTY_DIRECTORY_SECTION, tree_path)).await.into_iter();
+        records.map(|(key, _)| key[1..].to_vec()).filter(|path| is_at_or_below(path, tree_path)).collect()
     }
 
     /// Lists every file with its deals and paths.

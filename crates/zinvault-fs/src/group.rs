@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::thread;
+use std::time::SystemTime;
 
 use tempfile::NamedTempFile;
 
@@ -24,12 +25,15 @@ pub struct FileWrite {
     pub content: Vec<u8>,
     /// If not set, the write fails if `path` exists.
     pub may_replace: bool,
+    /// Replaces the time of the write.
+    pub modified_time: Option<SystemTime>,
 }
 
 impl FileWrite {
     fn write_temporary_file(&self) -> io::Result<NamedTempFile> {
         let mut file = create_locked_temporary_file(&self.path, DEFAULT_MODE)?;
-        file.write_all(&self.content).map(|()| file)
+        file.write_all(&self.content)?;
+        self.modified_time.map_or(Ok(()), |time| file.as_file().set_modified(time)).map(|()| file)
     }
 
     /// Returns the directory that has to be synced.
@@ -85,8 +89,14 @@ mod tests {
         for name in ["kept", "replaced"] {
             std::fs::write(get_path(name), "old").unwrap();
         }
-        let writes = [("kept/child", true), ("replaced", true), ("kept", false), ("created", false)]
-            .map(|(name, may_replace)| FileWrite { path: get_path(name), content: "new".into(), may_replace });
+        let writes = [("kept/child", true), ("replaced", true), ("kept", false), ("created", false)].map(
+            |(name, may_replace)| FileWrite {
+                path: get_path(name),
+                content: "new".into(),
+                may_replace,
+                modified_time: None,
+            },
+        );
         assert_eq!(Vec::from_iter(write_file_group(&writes).iter().map(Result::is_ok)), [false, true, false, true]);
         let contents = ["kept", "replaced", "created"].map(|name| std::fs::read_to_string(get_path(name)).unwrap());
         assert_eq!(contents, ["old", "new", "new"]);

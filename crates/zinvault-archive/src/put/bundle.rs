@@ -14,7 +14,7 @@ use zinvault_client::{ClientError, Content, FileDigest, FlowId, ProgressObserver
 
 use super::{PutOptions, StoredFile, apply_timeout, scale_timeout};
 use crate::naming::build_naming;
-use crate::scan::ScannedFile;
+use crate::scan::{Scan, ScannedFile};
 use crate::{Archive, ArchiveError, IoContext, Quote, run_blocking};
 
 /// Files are copied in pieces of this many bytes.
@@ -23,6 +23,7 @@ const PIECE_LENGTH: usize = 1 << 20;
 /// A bundle that has been hashed, and that nothing has been sent or paid for.
 pub struct PreparedBundle {
     upload: BundleUpload,
+    scan: Arc<Scan>,
     /// The local path and the stored content of each file.
     files: Vec<(PathBuf, Content)>,
 }
@@ -70,25 +71,20 @@ impl Archive {
     ) -> Result<PreparedBundle, ArchiveError> {
         let (scan, totals) = self.prepare_scan(paths, options).await?;
         check_file_count(totals.file_count as usize).map_err(ClientError::Refused)?;
-        let (catalog, mut scanned_files) = (self.catalog()?, scan.hash_files(self));
+        let (catalog, mut scanned_files) = (self.catalog()?, scan.clone().hash_files(self));
         let (view, mut bundle_files, mut files) = (catalog.get_local_view(), Vec::new(), Vec::new());
         while let Some(ScannedFile { path, root, content, .. }) = scanned_files.next().await {
             let scanned = content?;
             let (archive_path, digest) = (&scanned.archive_path, scanned.digest);
             let old_entry = view.find_entry(archive_path.as_bytes()).await;
-            let naming = build_naming(
-                Some(archive_path),
-                old_entry.as_ref(),
-                digest.file_id,
-                scanned.plaintext.as_deref(),
-                &root,
-            );
+            let naming =
+                build_naming(Some(archive_path), old_entry.as_ref(), digest.file_id, &scanned.to_local_file(), &root);
             let to_error = |_| std::io::Error::other("the paths of a bundle must be UTF-8");
             let text = str::from_utf8(archive_path.as_bytes()).map_err(to_error).with_path("store", &path)?;
             bundle_files.push(BundleFile { path: text.to_owned(), digest, attributes: naming.attributes });
             files.push((path, scanned.content));
         }
-        Ok(PreparedBundle { upload: BundleUpload::begin(&catalog, bundle_files)?, files })
+        Ok(PreparedBundle { upload: BundleUpload::begin(&catalog, bundle_files)?, scan, files })
     }
 
     /// Computes the price of [`Archive::put_bundle`]. The bundle's index counts as a part of the catalog.
@@ -96,7 +92,9 @@ impl Archive {
         let (file_count, index_digest) = (bundle.files.len() as u64, bundle.upload.get_bundle().compute_digest());
         let (client, group) = (&self.client, &mut bundle.upload.group);
         let mut digests = group.list_new_files(client).await?;
-        let price = group.sum_prices(client, &digests) + self.catalog()?.quote_compaction().await?;
+        let price = group.sum_prices(client, &digests)
+            + self.quote_empty_directories(bundle.scan).await?
+            + self.catalog()?.quote_compaction().await?;
         digests.retain(|digest| *digest != index_digest);
         let file_price: u64 = digests.iter().map(|digest| client.network().compute_price(digest.size)).sum();
         let (new_file_count, new_byte_count) = (digests.len() as u64, digests.iter().map(|digest| digest.size).sum());
@@ -130,8 +128,11 @@ impl Archive {
         let get_content = |index: usize| Content::File { path: path.clone(), offset: sizes[..index].iter().sum() };
         let saving = bundle.upload.save_bundle(client, get_content, FlowId::default(), Some(observer));
         let receipt = apply_timeout(scale_timeout(options.timeout, sizes.iter().sum()), saving).await?;
-        drop(bundle);
+        bundle.upload.group.release_reservation();
         let stored = self.keep_receipt(receipt, ReceiptForm::Standalone).await?;
+        if let Err(error) = apply_timeout(options.timeout, self.store_empty_directories(bundle.scan)).await {
+            tracing::warn!(%error, "the bundle is listed, but its empty directories are not");
+        }
         if let Err(error) = apply_timeout(options.timeout, self.catalog()?.compact_if_due()).await {
             tracing::warn!(%error, "the bundle is listed, but a later run must compact the catalog's log");
         }

@@ -8,13 +8,13 @@ use std::sync::atomic::Ordering;
 
 use futures::{Stream, StreamExt};
 use zinvault_catalog::{Change, Entry, View, Write};
+use zinvault_client::ClientError;
 use zinvault_client::receipt::Receipt;
-use zinvault_client::{ClientError, FileDigest};
 use zinvault_ledger::deal::DealEntry;
 
 use super::{FileProgress, PendingFile, Run, apply_timeout};
 use crate::naming::{build_local_write, describe_local_file, is_name_taken, needs_directory_mark};
-use crate::scan::Root;
+use crate::scan::{LocalFile, Root};
 use crate::{ArchiveError, ArchivePath};
 
 /// That gives a listing of about 2 MiB.
@@ -27,8 +27,7 @@ const MAX_ATOMIC_ATTEMPTS: usize = 3;
 pub(crate) struct SavedFile {
     pub deal: DealEntry,
     pub path: Option<ArchivePath>,
-    /// Set for a private file.
-    pub plaintext: Option<Box<FileDigest>>,
+    pub local_file: LocalFile,
     pub root: Arc<Root>,
     /// See [`ScannedContent::expired_deal`](crate::scan::ScannedContent::expired_deal).
     pub expired_deal: Option<Box<DealEntry>>,
@@ -37,7 +36,7 @@ pub(crate) struct SavedFile {
 /// Builds the change that lists `files`. A file of a revoked root gets no path.
 pub(crate) async fn describe_files(view: &View, files: &[SavedFile], is_revision: bool) -> Change {
     let (mut change, mut root_names) = (Change::default(), HashSet::new());
-    for SavedFile { deal, path, plaintext, root, expired_deal } in files {
+    for SavedFile { deal, path, local_file, root, expired_deal } in files {
         if let Some(expired_deal) = expired_deal
             && !view.has_deal(expired_deal).await
         {
@@ -53,7 +52,7 @@ pub(crate) async fn describe_files(view: &View, files: &[SavedFile], is_revision
         {
             change.mark_directory(root.name.as_bytes());
         }
-        change.append(describe_local_file(view, deal, plaintext.as_deref(), path.as_ref(), root).await);
+        change.append(describe_local_file(view, deal, local_file, path.as_ref(), root).await);
     }
     if is_revision {
         change.add_revision();
@@ -93,8 +92,8 @@ impl Run {
                 result => result?,
             };
             let mut old_entries = Vec::new();
-            for SavedFile { deal, path, plaintext, root, .. } in &files {
-                let content_id = plaintext.as_ref().map_or(deal.file_id, |digest| digest.file_id);
+            for SavedFile { deal, path, local_file, root, .. } in &files {
+                let content_id = local_file.plaintext.as_ref().map_or(deal.file_id, |digest| digest.file_id);
                 let old_entry = find_old_entry(&view, path.as_ref()).await;
                 if old_entry.as_ref().is_some_and(|entry| is_name_taken(entry, content_id, root)) {
                     root.revoke_name();

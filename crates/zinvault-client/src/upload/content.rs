@@ -94,6 +94,11 @@ impl From<&Metadata> for FileVersion {
 }
 
 impl FileVersion {
+    /// Returns the modification time in nanoseconds since the Unix epoch.
+    pub fn get_modified_ns(&self) -> i128 {
+        i128::from(self.modified_at.0) * 1_000_000_000 + i128::from(self.modified_at.1)
+    }
+
     /// Returns whether the file at `path` exists with another version.
     pub fn is_outdated(&self, path: &Path) -> bool {
         path.metadata().is_ok_and(|metadata| Self::from(&metadata) != *self)

@@ -2,6 +2,7 @@
 
 mod archive_limit;
 mod bad_input;
+mod bags;
 mod bundles;
 mod catalog;
 mod chain;

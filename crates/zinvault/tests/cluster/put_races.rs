@@ -37,6 +37,7 @@ async fn put_file(
     let archive = Archive::new(client, account, &devnet.get_path("library-receipts"));
     let timeout = devnet.get_intervals(240);
     let options = PutOptions {
+        validated_files: Default::default(),
         quiet_period: Duration::from_secs(2),
         store_manifest: true,
         root_name: None,

@@ -46,8 +46,13 @@ fn select_content<T>(request: &S3Request<T>, entry: &Entry, range: Option<s3s::d
 
     // A client would compare a checksum of the whole object with the part that it receives.
     let has_checksum = part.is_none() && get_header(&request.headers, "x-amz-checksum-mode") == Some("ENABLED");
-    let internal_keys =
-        [UPLOAD_ID_ATTRIBUTE, Attributes::ROOT_LENGTH_KEY, Attributes::TOKEN_KEY, Attributes::PLAINTEXT_KEY];
+    let internal_keys = [
+        UPLOAD_ID_ATTRIBUTE,
+        Attributes::MODIFIED_TIME_KEY,
+        Attributes::ROOT_LENGTH_KEY,
+        Attributes::TOKEN_KEY,
+        Attributes::PLAINTEXT_KEY,
+    ];
     let stored_headers = entry.attributes.headers.iter().filter(|(name, _)| !internal_keys.contains(&name.as_str()));
     let mut headers =
         build_headers(stored_headers.filter(|(name, _)| has_checksum || !name.starts_with(CHECKSUM_PREFIX)));

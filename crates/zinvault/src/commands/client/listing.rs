@@ -199,7 +199,7 @@ pub async fn restore_files(arguments: RestoreArguments, output: Output) -> Resul
     let RestoreArguments { selection, output: output_directory } = arguments;
     let operation = selection.run_with_view(async |archive, view| {
         let (path, reporter) = (selection.get_path(), Reporter::new(output));
-        if view.list_tree(path).read_entry().await.is_none() {
+        if view.list_tree(path).read_entry().await.is_none() && view.list_empty_directories(path).await.is_empty() {
             selection.check_results(&view, false).await?;
             anyhow::bail!("the catalog of account {} lists no files", archive.account.id);
         }

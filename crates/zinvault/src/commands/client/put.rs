@@ -11,7 +11,8 @@ use anyhow::{Context, Result, ensure};
 use indicatif::{DecimalBytes, HumanDuration, ProgressBar, ProgressStyle};
 use serde_json::json;
 use zinvault_archive::{
-    Archive, ArchivePath, FileReport, Privacy, PutCounts, PutOptions, PutProgress, Quote, StoredFile,
+    Archive, ArchivePath, FileReport, Privacy, PutCounts, PutOptions, PutProgress, Quote, StoredFile, ValidatedFiles,
+    validate_bag,
 };
 
 use super::report::{Reporter, describe_path, format_path, merge_fields, print_message};
@@ -39,6 +40,9 @@ pub struct Arguments {
     /// Store all files or none, with one filing time and one receipt. A bundle has at most 256 files.
     #[arg(long, conflicts_with = "no_manifest")]
     bundle: bool,
+    /// Each PATH is a BagIt bag. Nothing is stored unless all are complete and match their manifests.
+    #[arg(long)]
+    bagit: bool,
     /// Store the files as private ones, which only the account's key and their exported keys decrypt.
     #[arg(long)]
     encrypt: bool,
@@ -48,7 +52,7 @@ pub struct Arguments {
 }
 
 pub async fn put_files(arguments: Arguments, output: Output) -> Result<()> {
-    let Arguments { paths, archive, payment, root_name, no_manifest, bundle, encrypt, allow_public } = arguments;
+    let Arguments { paths, archive, payment, root_name, no_manifest, bundle, bagit, encrypt, allow_public } = arguments;
     ensure!(
         root_name.is_none() || bundle || paths.len() == 1,
         "--as needs exactly one PATH, but {} were given",
@@ -62,6 +66,10 @@ pub async fn put_files(arguments: Arguments, output: Output) -> Result<()> {
     }
     let root_name = root_name.map(|name| ArchivePath::new(name.components().as_path().as_os_str().as_bytes().into()));
     let root_name = root_name.transpose().context("invalid value of --as")?;
+    let mut validated_files = ValidatedFiles::new();
+    for path in paths.iter().filter(|_| bagit) {
+        validated_files.append(&mut validate_bag(path).await?);
+    }
     archive
         .run_with_archive(async |archive, config| {
             let defaults = PutOptions::from_config(config, archive.client.network());
@@ -69,6 +77,7 @@ pub async fn put_files(arguments: Arguments, output: Output) -> Result<()> {
                 store_manifest: !no_manifest,
                 root_name,
                 timeout: payment.get_timeout(&archive.client),
+                validated_files: validated_files.into(),
                 privacy: Privacy { encrypts_all: encrypt, allows_public: allow_public, ..defaults.privacy },
                 ..defaults
             };
