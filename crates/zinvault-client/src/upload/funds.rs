@@ -77,10 +77,12 @@ impl Client {
     async fn check_current_balance(&self, account: &AccountKey, price: Credits) -> Result<(), WireError> {
         let (account_id, key) = (account.id, account.keyring.public_key());
         let estimates = &self.sender.balance_estimates.0;
+        let set_limit = self.sender.payments.prepare_limit(account_id);
         let Ok((origin, entry)) = self.state.accounts.run_query(account_id).await else { return Ok(()) };
         let entry = entry.unwrap_or_else(|| Account::new(key));
         check_account_key(account, &entry)?;
         let available = entry.compute_available_credits(None, origin.tick);
+        set_limit(origin.height, available);
         if let Some(remainder) = available.checked_sub(price) {
             let group_credits = self.sender.payments.get_group_credits(account_id);
             estimates.lock().insert((account_id, key), remainder.saturating_sub(group_credits));

@@ -343,7 +343,7 @@ impl Driver<'_> {
         if has_foreign_deal { Step::LookUp } else { step }
     }
 
-    /// Checks that the account can pay for the deal, beside the groups of deals that this client is sending.
+    /// Checks that the account can pay for the deal, beside the other deals that this client is sending.
     async fn start_payment(&mut self) -> Result<(), WireError> {
         let (client, account) = (self.client, &self.request.account);
         let price = self.request.compute_price(client.network());
@@ -353,7 +353,7 @@ impl Driver<'_> {
         }
         self.payment = client.try_start_payment(account.id, price, false);
         if self.payment.is_none() {
-            // Those groups need the window.
+            // Those deals need the window.
             (self.permit, self.early_transfer) = (None, None);
             self.payment = Some(client.start_contended_payment(account, price).await?);
         }

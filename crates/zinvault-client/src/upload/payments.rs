@@ -1,4 +1,5 @@
-//! Counts the payments that a client has in progress, so that none of them takes the credits of a group of deals.
+//! Counts the payments that a client has in progress, so that none of them takes the credits of a group of deals, and
+//! none is sent that the balance covers only without the others.
 //!
 //! The ledger's [reservations](zinvault_ledger::reservation) do the same between processes, from a group's first
 //! recorded deal on.
@@ -33,15 +34,18 @@ struct PaymentTotals {
     group_credits: u128,
     /// The value up to which `started_credits` may grow according to the last read.
     credit_limit: u128,
+    /// Whether the estimate of the balance has ever run out.
+    has_low_balance: bool,
     /// The state of this block shows all finished payments.
     min_height: Height,
 }
 
 impl PaymentTotals {
-    /// Counts a payment of `price` if the last read covers it. A single deal needs that only beside a group.
+    /// Counts a payment of `price` if the last read covers it. A single deal needs that only beside a group,
+    /// or with a low balance.
     fn try_start(&mut self, price: Credits, is_group: bool) -> bool {
         let started_credits = self.started_credits + u128::from(price);
-        if started_credits > self.credit_limit && (is_group || self.group_credits > 0) {
+        if started_credits > self.credit_limit && (is_group || self.group_credits > 0 || self.has_low_balance) {
             return false;
         }
         self.started_credits = started_credits;
@@ -56,6 +60,19 @@ pub(crate) struct Payments(Mutex<HashMap<AccountId, Arc<Mutex<PaymentTotals>>>>)
 impl Payments {
     fn get_totals(&self, account_id: AccountId) -> Arc<Mutex<PaymentTotals>> {
         self.0.lock().entry(account_id).or_default().clone()
+    }
+
+    /// Call it before a read of the balance. The result takes that read's height and available credits, and from then on
+    /// limits single deals too.
+    pub(super) fn prepare_limit(&self, account_id: AccountId) -> impl FnOnce(Height, Credits) + use<> {
+        let totals = self.get_totals(account_id);
+        let PaymentTotals { finished_credits, min_height, .. } = *totals.lock();
+        move |height, available| {
+            if height >= min_height {
+                let mut totals = totals.lock();
+                (totals.credit_limit, totals.has_low_balance) = (finished_credits + u128::from(available), true);
+            }
+        }
     }
 
     /// Returns the price of the account's unfinished groups.
@@ -121,7 +138,7 @@ impl Client {
         Ok(CreditReservation { tag: ReservationTag { id, total_price: price }, _payment: payment })
     }
 
-    /// Starts a payment of `price` without any I/O, unless it may take the credits of a group.
+    /// Starts a payment of `price` without any I/O, unless it may take the credits of other payments.
     pub(super) fn try_start_payment(&self, account_id: AccountId, price: Credits, is_group: bool) -> Option<Payment> {
         let totals = self.sender.payments.get_totals(account_id);
         let is_started = totals.lock().try_start(price, is_group);
@@ -143,6 +160,13 @@ impl Client {
                 Ok(Err(_)) => tokio::time::sleep(RECHECK_INTERVAL).await,
                 // An outage refuses nothing.
                 Err(_) if std::mem::replace(&mut last_height, self.get_finalized_height()) == last_height => {}
+                // The other deals may still fail, so the ledger decides.
+                Err(_) if self.sender.payments.get_group_credits(account.id) == 0 => {
+                    self.sender.payments.get_totals(account.id).lock().has_low_balance = false;
+                    if let Some(payment) = self.try_start_payment(account.id, price, false) {
+                        return Ok(payment);
+                    }
+                }
                 Err(_) => {
                     let (account_id, credits) = (account.id, self.sender.payments.get_group_credits(account.id));
                     let message = format!(
@@ -206,7 +230,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn single_deal_is_limited_only_beside_a_group() {
+    fn single_deal_is_limited_only_beside_a_group_or_with_a_low_balance() {
         let mut totals = PaymentTotals { credit_limit: 100, ..PaymentTotals::default() };
         assert!(totals.try_start(30, false));
         assert!(!totals.try_start(71, true));
@@ -215,5 +239,7 @@ mod tests {
         assert!(totals.try_start(10, false));
         totals.group_credits = 0;
         assert!(totals.try_start(1_000, false));
+        totals.has_low_balance = true;
+        assert!(!totals.try_start(1, false));
     }
 }

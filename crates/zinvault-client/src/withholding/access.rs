@@ -82,7 +82,13 @@ impl Client {
         }
         match status {
             Ok(Ok(status)) if status.has_withheld_deals => {
-                Box::pin(self.find_readable_deal(file_id, reader_id, &status)).await
+                match Box::pin(self.find_readable_deal(file_id, reader_id, &status)).await {
+                    // The last known order says more than which node has not answered.
+                    Err(error @ ClientError::Unavailable(_)) => {
+                        self.check_known_orders(file_id, reader_id).boxed().await.and(Err(error))
+                    }
+                    result => result,
+                }
             }
             Ok(Ok(_)) => Ok(()),
             _ => self.check_known_orders(file_id, reader_id).boxed().await,
@@ -102,6 +108,7 @@ impl Client {
         {
             return Ok(());
         }
+        // The gateway's web page looks for "was withheld".
         Err(ClientError::Unavailable(format!("file {file_id} was withheld, and no node proves its current orders")))
     }
 

@@ -10,6 +10,7 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use serde::{Deserialize, Serialize};
 use zinvault_catalog::{CatalogClient, EntryDocument, View};
+use zinvault_client::time::format_timestamp;
 use zinvault_client::wire::{ErrorCode, WireError};
 use zinvault_ledger::ids::FileId;
 
@@ -47,6 +48,16 @@ struct Page {
     files: Vec<EntryDocument>,
     /// Absent on the last page only. Any page of a search may be short or empty.
     next_cursor: Option<String>,
+    /// Set if the search is for a file id, and no listed path leads to that file any more.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    former_file: Option<FormerFile>,
+}
+
+#[derive(Serialize)]
+struct FormerFile {
+    /// The last path that was given the file.
+    path: String,
+    expires_at: Option<String>,
 }
 
 pub(super) async fn list_files(
@@ -69,9 +80,10 @@ pub(super) async fn list_files(
 
 async fn find_paths(view: &View, file_id: FileId, parameters: &Parameters) -> Result<Page, WireError> {
     let (mut page, mut last_path) = (Page::default(), parameters.decode_cursor()?);
-    for version in view.find_file(&file_id).await.unwrap_or_default().versions {
-        if version.path.starts_with(parameters.prefix.as_bytes())
-            && Some(&version.path) > last_path.as_ref()
+    let mut file = view.find_file(&file_id).await.unwrap_or_default();
+    file.versions.retain(|version| version.path.starts_with(parameters.prefix.as_bytes()));
+    for version in &file.versions {
+        if Some(&version.path) > last_path.as_ref()
             && let Some(entry) = view.find_entry(&version.path).await.filter(|entry| entry.digest.file_id == file_id)
         {
             if page.files.len() == parameters.get_limit() {
@@ -81,6 +93,11 @@ async fn find_paths(view: &View, file_id: FileId, parameters: &Parameters) -> Re
             page.files.push(entry.to_document());
             last_path = Some(entry.path);
         }
+    }
+    if page.files.is_empty() && parameters.cursor.is_none() {
+        let expires_at = file.get_latest_deal().map(|deal| format_timestamp(deal.expires_at_ms));
+        page.former_file =
+            file.get_latest_path().map(|path| FormerFile { path: path.to_string_lossy().into(), expires_at });
     }
     Ok(page)
 }

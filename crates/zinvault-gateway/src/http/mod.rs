@@ -110,6 +110,7 @@ pub(crate) fn build_router(services: Arc<Services>, exposure: Exposure) -> Route
         .route("/v1/files/{file_id}/status", get(status::get_file_status))
         .route("/v1/files/{file_id}/history", get(status::get_file_history))
         .route("/v1/account", get(status::get_account))
+        .route("/v1/account/token", get(status::get_token))
         .route("/v1/prices", get(status::get_prices))
         .route("/v1/status", get(status::get_gateway_status))
         .route("/v1/network", get(status::get_network_activity))

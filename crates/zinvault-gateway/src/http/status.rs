@@ -67,6 +67,16 @@ pub(super) async fn get_account(
     Ok(Json(status))
 }
 
+/// Returns the part of [`get_account`] that needs no network, so that a user can sign in during an outage.
+pub(super) async fn get_token(
+    State(services): State<Arc<Services>>,
+    headers: HeaderMap,
+) -> Result<Json<Value>, WireError> {
+    let account = authenticate_caller(&services, &headers)?.authorize_status();
+    let (token, prefixes) = (account.get_caller().describe_token(), account.list_private_prefixes());
+    Ok(Json(json!({"account_id": account.key.id, "token": token, "encrypt_prefixes": prefixes})))
+}
+
 pub(super) async fn get_prices(State(services): State<Arc<Services>>) -> Json<Value> {
     let parameters = services.client.get_recent_parameters().await;
     Json(json!({

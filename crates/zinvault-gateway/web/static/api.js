@@ -4,7 +4,8 @@
  * @typedef {{stage: "sending" | "sent" | "recorded"}
  *   | {stage: "sealed", replica_count: number}
  *   | {stage: "buried", depth: number, confirmation_depth: number}} Progress
- * @typedef {{file_id: string, state: "pending", progress: Progress, name_id?: string}} Pending
+ * @typedef {{file_id: string, state: "pending", progress: Progress, name_id?: string,
+ *   acceptance: {accepted_at: string}}} Pending
  * @typedef {{name?: string | null, site?: string | null, region?: string | null}} Declaration
  * @typedef {{operator_id: string, owner_id?: string} & Declaration} Replica
  * @typedef {{file_id: string, size: number, state: "pending" | "saved", replicas: Replica[], expires_at?: string,
@@ -12,10 +13,13 @@
  *   may_be_renewed?: true}} FileStatus
  * @typedef {{height: number, timestamp_ms: number, deal_count: number, repair_backlog: number}} BlockActivity
  * @typedef {{file_id: string, size: number, sha256: string, account_id: string, price: number, recorded_at: string,
- *   expires_at: string, block_height: number, confirmation_depth: number, replicas: Replica[]}} Receipt
+ *   expires_at: string, block_height: number, confirmation_depth: number, replicas: Replica[],
+ *   bundle?: {files: BundleFile[], price: number}, acceptance?: {accepted_at: string, key_confirmed: boolean}}} Receipt
+ * @typedef {{path?: string, file_id: string, sha256: string, size: number}} BundleFile
  * @typedef {{path: string, file_id: string, sha256: string, size: number, modified_at: string | null,
  *   expires_at: string | null, encrypted: boolean}} ListedFile
- * @typedef {{files: ListedFile[], next_cursor: string | null}} FilePage
+ * @typedef {{files: ListedFile[], next_cursor: string | null,
+ *   former_file?: {path: string, expires_at: string | null}}} FilePage
  * @typedef {{price_per_file: number, price_per_byte: number, max_file_bytes: number, retention_ms: number}} Prices
  * @typedef {{token?: string, signal?: AbortSignal, body?: Blob, range?: string, fileKey?: string}} RequestOptions
  */
@@ -59,6 +63,8 @@ function createResponseError(status, body, retryAfter) {
   const isTemporary = status === 429 || status >= 500;
   const proxyCode = status === 413 ? "file_too_large" : isTemporary ? "no_connection" : "unknown";
   const { code = proxyCode, message = `HTTP status ${status}` } = body?.error ?? {};
+  // In an outage, a gateway cannot prove that an order still holds, so it refuses the read with status 503.
+  if (code === "unavailable" && message.includes("was withheld")) return new ApiError("withheld");
   return new ApiError(code, message, isTemporary ? 1000 * (Number(retryAfter) || DEFAULT_RETRY_DELAY_S) : null);
 }
 
@@ -116,19 +122,20 @@ export function listFiles(query, options) {
 /**
  * Uses `XMLHttpRequest`, because `fetch` does not report the progress of a request body.
  * @param {Blob} content
- * @param {{name: string, replaces?: string, isPrivate?: boolean}} query
+ * @param {{name: string, replaces?: string, isPrivate?: boolean, isBundle?: boolean}} query
  * @param {string} token
  * @param {(fraction: number) => void} reportProgress
  * @returns {Promise<Pending>}
  */
-export function sendFile(content, { name, replaces, isPrivate }, token, reportProgress) {
+export function sendFile(content, { name, replaces, isPrivate, isBundle }, token, reportProgress) {
   return new Promise((resolve, reject) => {
     const request = new XMLHttpRequest();
     const query = { wait: "false", name, ...(replaces && { replaces }), ...(isPrivate && { encrypt: "true" }) };
-    request.open("POST", `v1/files?${new URLSearchParams(query)}`);
+    request.open("POST", `v1/${isBundle ? "bundles" : "files"}?${new URLSearchParams(query)}`);
     request.setRequestHeader("Authorization", `Bearer ${token}`);
     // A saved web page has a multipart type, which the gateway would take for a form.
-    if (content.type.startsWith("multipart/")) request.setRequestHeader("Content-Type", "application/octet-stream");
+    if (!isBundle && content.type.startsWith("multipart/"))
+      request.setRequestHeader("Content-Type", "application/octet-stream");
     request.responseType = "json";
     request.upload.onprogress = (event) => reportProgress(event.loaded / Math.max(event.total, 1));
     request.onabort = request.onerror = () => reject(createConnectionError());

@@ -54,6 +54,10 @@ const EXPLANATIONS = {
     "It was changed, or it is from another archive. Ask its sender for the original receipt file.",
   ],
   not_a_receipt: ["This file is not a receipt.", "Choose the receipt, whose name usually ends in “.receipt.json”."],
+  only_accepted: [
+    "This is a proof of acceptance, not a receipt.",
+    "It is its sender's own statement of when it had the document. The command “zinvault verify --acceptance” checks it. Ask the sender for the receipt too.",
+  ],
   compact_receipt: [
     "This receipt cannot be checked by itself.",
     "Part of its proof is in another file. Ask its sender for a complete receipt, or look up the file's id to download one.",

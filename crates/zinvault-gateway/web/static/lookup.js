@@ -21,7 +21,7 @@ import { session } from "./session.js";
 /** @import { FileStatus, Replica } from "./api.js" */
 
 const REPLICA_COUNT = 3;
-const REFRESH_INTERVAL_MS = 5000;
+const [REFRESH_INTERVAL_MS, HISTORY_INTERVAL_MS] = [5000, 15_000];
 
 const input = getElement("lookup-id", HTMLInputElement);
 const result = new ResultArea(getElement("lookup-result", HTMLElement));
@@ -85,12 +85,15 @@ function describeOperator({ operator_id, name, site, region }) {
 }
 
 /**
+ * Returns the account's current paths of the file, or else its last one.
  * @param {string} fileId
  * @param {AbortSignal} signal
  */
 async function listOwnPaths(fileId, signal) {
   const page = session && (await listFiles({ search: fileId }, { token: session.token, signal }).catch(() => null));
-  return page?.files.map((file) => file.path).filter((path) => !path.endsWith(fileId)) ?? [];
+  const files = page?.former_file ? [page.former_file] : (page?.files ?? []);
+  const paths = files.map((file) => file.path).filter((path) => !path.endsWith(fileId));
+  return { paths, isFormer: Boolean(page?.former_file), isOwnFile: files.length > 0 };
 }
 
 /**
@@ -100,16 +103,16 @@ async function listOwnPaths(fileId, signal) {
  */
 async function describeFile(fileId, signal) {
   if (!/^[0-9a-f]{64}$/.test(fileId)) throw new ApiError("invalid_file_id");
-  const [status, paths, readResult] = await Promise.all([
+  const [status, { paths, isFormer, isOwnFile }, readResult] = await Promise.all([
     /** @type {Promise<FileStatus>} */ (fetchJson(`v1/files/${fileId}/status`, { signal })),
     listOwnPaths(fileId, signal),
     readFirstBytes(fileId, signal).catch(toApiError),
   ]);
   const [readError, start] = readResult instanceof ApiError ? [readResult, null] : [null, readResult];
   const { firstBytes, isPrivate } = start ?? { firstBytes: new Uint8Array(), isPrivate: false };
-  const verdict = createVerdict(status, readError, paths.length > 0, isPrivate);
+  const verdict = createVerdict(status, readError, isOwnFile, isPrivate);
   const fields = createFieldList({
-    Name: paths.map((path) => createElement("div", {}, path)),
+    [isFormer ? "Former name" : "Name"]: paths.map((path) => createElement("div", {}, path)),
     Size: formatSize(status.size),
     [status.may_be_renewed ? "Paid at least until" : "Paid until"]: status.expires_at && formatDate(status.expires_at),
     Copies: describeCopies(status, readError),
@@ -119,7 +122,7 @@ async function describeFile(fileId, signal) {
   const summary = `${verdict.querySelector("p")?.textContent} ${fields.textContent}`;
   if (status.state === "pending") return { summary, buildView: () => [verdict, fields] };
   const name = paths[0] ?? (await deriveFileName(fileId, isPrivate ? new Uint8Array() : firstBytes, signal));
-  const needsKey = isPrivate && paths.length === 0;
+  const needsKey = isPrivate && !isOwnFile;
   return { summary, buildView: () => [verdict, ...createSavedView(fileId, name, fields, readError, needsKey, signal)] };
 }
 
@@ -141,9 +144,36 @@ function createSavedView(fileId, name, fields, readError, needsKey, signal) {
   const buttons = createDownloadButtons(fileId, name, downloadResult, keyInput);
   buttons.fileButton.className = "primary";
   buttons.fileButton.hidden = readError !== null && !(session && readError.code === "withheld");
-  history.runTask("Loading the history…", () => describeHistory(fileId, readError === null, signal));
+  const loadHistory = () => describeHistory(fileId, readError === null, signal);
+  history.runTask("Loading the history…", loadHistory).then(() => watchHistory(history.element, loadHistory));
   const actions = createActionBar(buttons.fileButton, buttons.receiptButton);
   return [...keyLabels, actions, downloadResult.element, fields, createElement("h3", {}, "History"), history.element];
+}
+
+/**
+ * Keeps the children of `element` current while it is on the page.
+ * @param {HTMLElement} element
+ * @param {() => Promise<HTMLElement[]>} loadHistory
+ */
+async function watchHistory(element, loadHistory) {
+  while (await sleep(HISTORY_INTERVAL_MS).then(() => element.isConnected)) {
+    if (document.hidden || !element.checkVisibility()) continue;
+    const children = await loadHistory().catch(() => null);
+    const text = children?.map((child) => child.textContent).join("");
+    if (children && text !== element.textContent) element.replaceChildren(...children);
+  }
+}
+
+/**
+ * Like `describeFile`, but a failure is described too.
+ * @param {string} fileId
+ * @param {AbortSignal} signal
+ */
+function describeFileOrError(fileId, signal) {
+  return describeFile(fileId, signal).catch((error) => {
+    const apiError = toApiError(error);
+    return { summary: apiError.code, buildView: () => [createErrorNotice(apiError)] };
+  });
 }
 
 /**
@@ -157,10 +187,7 @@ async function watchFile(fileId, shownSummary, signal) {
     await sleep(REFRESH_INTERVAL_MS);
     if (signal.aborted) return;
     if (document.hidden || !result.element.checkVisibility()) continue;
-    const { summary, buildView } = await describeFile(fileId, signal).catch((error) => {
-      const apiError = toApiError(error);
-      return { summary: apiError.code, buildView: () => [createErrorNotice(apiError)] };
-    });
+    const { summary, buildView } = await describeFileOrError(fileId, signal);
     if (summary !== shownSummary && !signal.aborted) result.element.replaceChildren(...buildView());
     shownSummary = summary;
   }
@@ -171,7 +198,7 @@ export function lookUpFile(fileId) {
   input.value = fileId;
   if (!fileId) return result.clearResult();
   result.runTask("Looking for the file…", async (signal) => {
-    const { summary, buildView } = await describeFile(fileId.toLowerCase(), signal);
+    const { summary, buildView } = await describeFileOrError(fileId.toLowerCase(), signal);
     watchFile(fileId.toLowerCase(), summary, signal);
     return buildView();
   });

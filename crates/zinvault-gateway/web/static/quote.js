@@ -1,13 +1,19 @@
 /** @file Prices a chosen file, and finds what its user should know before it is stored. */
 
 import { fetchJson, listFiles } from "./api.js";
-import { formatSize } from "./format.js";
+import { computeFileId } from "./file-id.js";
+import { formatDate, formatSize } from "./format.js";
 import { computeStoredSize, hasPrivatePrefix } from "./private.js";
 import { lacksScope, session } from "./session.js";
 import { computeSha256 } from "./sha256.js";
 
 /** Upper bounds from "What it costs" in docs/catalog.md, in bytes. An entry's metadata is at most a content type. */
 const [ENTRY_BYTES, HEAD_BYTES, RECORD_BYTES] = [512, 5000, 330];
+const ENTRIES_PER_CHECKPOINT = 64;
+/** A larger file takes over four seconds to hash, so it is recognized only under its own name. */
+const MAX_HASHED_BYTES = 128 << 20;
+/** @type {WeakMap<File, string>} */
+const fileIds = new WeakMap();
 /** The bytes that a commit and later merges write for each new byte. */
 const WRITE_AMPLIFICATION = 13;
 const STANDALONE_PRICE_DIVISOR = 8;
@@ -15,25 +21,29 @@ const STANDALONE_PRICE_DIVISOR = 8;
 /**
  * A file with an `objection` cannot be stored. One with a `question` is stored only after a confirmation.
  * `replaces` is the id of the file that has the name, or "none". It is absent if that is unknown.
+ * `expiresAt` is the end of the term of a deal that is reused.
  * @typedef {{price: number, remark?: string, question?: string, objection?: string, replaces?: string,
- *   isPrivate?: boolean}} Quote
+ *   isPrivate?: boolean, fileId?: string, expiresAt?: string}} Quote
  */
 
 /**
- * Returns the most that recording `path` can cost: a standalone entry, a commit of its own, and merges.
- * @param {string} path
+ * Returns the most that recording `paths` can cost: a standalone entry each, their checkpoints, and merges.
+ * @param {string[]} paths
  * @param {import("./api.js").Prices} prices
  */
-export function computeMaxNamePrice(path, prices) {
-  const pathBytes = new TextEncoder().encode(path).length;
-  const byteCount = ENTRY_BYTES + pathBytes + HEAD_BYTES + WRITE_AMPLIFICATION * (RECORD_BYTES + 2 * pathBytes);
-  const fixedPrice = prices.price_per_file + Math.ceil(prices.price_per_file / STANDALONE_PRICE_DIVISOR);
-  return fixedPrice + prices.price_per_byte * byteCount;
+export function computeMaxNamePrice(paths, prices) {
+  const pathBytes = new TextEncoder().encode(paths.join("")).length;
+  const recordBytes = paths.length * RECORD_BYTES + 2 * pathBytes;
+  const byteCount = paths.length * ENTRY_BYTES + pathBytes + WRITE_AMPLIFICATION * recordBytes;
+  const entryPrice = Math.ceil(prices.price_per_file / STANDALONE_PRICE_DIVISOR);
+  const checkpointPrice = prices.price_per_file + prices.price_per_byte * HEAD_BYTES;
+  const checkpointCount = Math.ceil((paths.length - 1) / ENTRIES_PER_CHECKPOINT) + 1;
+  return paths.length * entryPrice + checkpointCount * checkpointPrice + prices.price_per_byte * byteCount;
 }
 
 /**
  * A deal is reused only in the first half of its term, and while a copy can be read.
- * @param {import("./api.js").ListedFile} file
+ * @param {{file_id: string, expires_at: string | null}} file
  * @param {import("./api.js").Prices} prices
  * @param {import("./api.js").RequestOptions} options
  */
@@ -42,6 +52,28 @@ async function isDealReused(file, prices, options) {
   /** @type {import("./api.js").FileStatus | null} */
   const status = await fetchJson(`v1/files/${file.file_id}/status`, options).catch(() => null);
   return status?.availability === "available" || status?.availability === "withheld";
+}
+
+/** @type {(expiresAt: string | null, text: string) => Quote} */
+function quoteReusedDeal(expiresAt, text) {
+  return { price: 0, remark: `${text}, until ${formatDate(expiresAt ?? "")}`, expiresAt: expiresAt ?? undefined };
+}
+
+/**
+ * Looks for a public file's content under the account's other paths. The gateway alone knows a private file's id.
+ * @param {File} file
+ * @param {import("./api.js").Prices} prices
+ * @param {import("./api.js").RequestOptions} options
+ * @returns {Promise<Partial<Quote>>}
+ */
+async function quoteContent(file, prices, options) {
+  if (file.size > MAX_HASHED_BYTES) return {};
+  const fileId = fileIds.get(file) ?? (await computeFileId(file, options.signal));
+  fileIds.set(file, fileId);
+  const page = await listFiles({ search: fileId, limit: "1" }, options).catch(() => null);
+  const expiresAt = (page?.files[0] ?? page?.former_file)?.expires_at ?? null;
+  const isReused = await isDealReused({ file_id: fileId, expires_at: expiresAt }, prices, options);
+  return { fileId, ...(isReused && quoteReusedDeal(expiresAt, "already stored under another name")) };
 }
 
 /**
@@ -83,7 +115,7 @@ async function quoteStoredFile(file, path, isPrivate, prices, options) {
   if (listedFile?.size === file.size && listedFile.sha256 === (await computeSha256(file, options.signal))) {
     const isReused = await isDealReused(listedFile, prices, options);
     return isReused
-      ? { price: 0, remark: "already stored under this name", replaces }
+      ? { ...quoteReusedDeal(listedFile.expires_at, "already stored under this name"), replaces }
       : { price, remark: "for a new term", replaces };
   }
   const questions = [
@@ -92,5 +124,6 @@ async function quoteStoredFile(file, path, isPrivate, prices, options) {
     !page && lacksScope("list") && "Your access token cannot see whether another file has this name.",
     !page && !lacksScope("list") && "It cannot be checked now whether another file has this name.",
   ];
-  return { price, question: questions.filter(Boolean).join(" "), replaces };
+  const contentQuote = page && !isPrivate && (await quoteContent(file, prices, options));
+  return { price, ...contentQuote, question: questions.filter(Boolean).join(" "), replaces };
 }

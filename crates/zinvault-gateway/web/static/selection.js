@@ -1,6 +1,7 @@
 /** @file The files that are chosen but not yet confirmed, with their names, their price and open questions. */
 
 import { fetchJson, runConcurrently, sleep } from "./api.js";
+import { computeMaxIndexPrice, findBundleObjection } from "./bundle.js";
 import { createActionBar, createButton, createElement, createNote, createNotice, getElement } from "./dom.js";
 import { createErrorNotice, toApiError } from "./errors.js";
 import { registerFilePicker } from "./file-picker.js";
@@ -21,10 +22,16 @@ const BALANCE_TIMEOUT_MS = 2000;
 
 const prefixInput = getElement("store-prefix", HTMLInputElement);
 const privateInput = getElement("store-private", HTMLInputElement);
+const bundleInput = getElement("store-bundle", HTMLInputElement);
 const summary = new ResultArea(getElement("selection-summary", HTMLElement));
 const pickerResult = new ResultArea(getElement("picker-result", HTMLElement));
 /** @type {Set<SelectedFile>} */
 const selectedFiles = new Set();
+
+function getDirectory() {
+  const components = prefixInput.value.split(/[/\\]/).map((component) => component.trim());
+  return components.filter(Boolean).join("/");
+}
 
 /** One row of the selection. */
 class SelectedFile {
@@ -50,8 +57,7 @@ class SelectedFile {
   }
 
   get path() {
-    const prefixComponents = prefixInput.value.split(/[/\\]/).map((component) => component.trim());
-    return [...prefixComponents.filter(Boolean), this.nameInput.value.trim()].join("/");
+    return `${getDirectory() && `${getDirectory()}/`}${this.nameInput.value.trim()}`;
   }
 
   get isReady() {
@@ -94,7 +100,7 @@ function removeFiles(files) {
  */
 async function quoteSelection(prices, signal) {
   const runningUploads = [...uploads].filter(({ status }) => status.state !== "saved" && status.state !== "failed");
-  const takenPaths = new Set(runningUploads.map((upload) => upload.path));
+  const takenPaths = new Set(runningUploads.flatMap((upload) => upload.bundlePaths ?? [upload.path]));
   await runConcurrently([...selectedFiles], QUOTE_CONCURRENCY, async (selectedFile) => {
     const { file, path, quotedPath } = selectedFile;
     if (takenPaths.has(path)) {
@@ -126,7 +132,8 @@ async function storeFiles(files) {
     hasChangedQuote = true;
   });
   if (hasChangedQuote) return reviewSelection();
-  await addUploads(files);
+  await addUploads(files, bundleInput.checked ? getDirectory() : undefined);
+  if (files.length === selectedFiles.size) [prefixInput.value, bundleInput.checked] = [prefixInput.defaultValue, false];
   removeFiles(files);
 }
 
@@ -138,16 +145,40 @@ function describeStoring(files) {
   return privateCount > 0 ? `${text} and ${privateCount.toLocaleString()} privately` : text;
 }
 
+/**
+ * Equal contents cost their price once.
+ * @param {Quote[]} quotes
+ */
+function sumPrices(quotes) {
+  const pricesByContent = new Map(quotes.map((quote) => [quote.fileId ?? quote, quote.price]));
+  return [...pricesByContent.values()].reduce((sum, price) => sum + price, 0);
+}
+
+/**
+ * @param {Quote[]} quotes
+ * @param {Prices} prices
+ */
+function describeTerm(quotes, prices) {
+  const fullTermEndMs = Date.now() + prices.retention_ms;
+  const endsMs = quotes.map((quote) => (quote.expiresAt ? Date.parse(quote.expiresAt) : fullTermEndMs));
+  endsMs.sort((left, right) => left - right);
+  const [firstDate, lastDate] = [formatDate(endsMs[0]), formatDate(endsMs[endsMs.length - 1])];
+  return `for storage until ${firstDate}${firstDate === lastDate ? "" : `, and of some files until ${lastDate}`}.`;
+}
+
 /** @param {Prices} prices */
 function describeSelection(prices) {
   const readyFiles = [...selectedFiles].filter((file) => file.isReady);
   const clearButton = createButton("Remove all", () => removeFiles([...selectedFiles]));
+  const objection = bundleInput.checked && findBundleObjection(getDirectory(), [...selectedFiles], prices);
+  if (objection) return [createNotice("warning", "This filing is not ready.", objection), createActionBar(clearButton)];
   if (readyFiles.length === 0)
     return [createNote("No file is ready. See the notes above."), createActionBar(clearButton)];
 
-  const price = readyFiles.reduce((sum, file) => sum + file.quote.price, 0);
-  const maxPrice = readyFiles.reduce((sum, file) => sum + computeMaxNamePrice(file.path, prices), price);
-  const term = `for storage until ${formatDate(Date.now() + prices.retention_ms)}.`;
+  const [quotes, paths] = [readyFiles.map((file) => file.quote), readyFiles.map((file) => file.path)];
+  const [price, term] = [sumPrices(quotes), describeTerm(quotes, prices)];
+  const indexPrice = bundleInput.checked ? computeMaxIndexPrice(paths.length, prices) : 0;
+  const maxPrice = price + indexPrice + computeMaxNamePrice(paths, prices);
   /** @type {HTMLElement[]} */
   const elements = [
     createElement("p", {}, createElement("strong", {}, `Price: ${formatCount(price, "credit")}`), ` ${term}`),
@@ -156,7 +187,7 @@ function describeSelection(prices) {
       "Content that this account has stored before costs only its name, in the first half of its term.",
     ),
   ];
-  if (session && maxPrice > session.balance) {
+  if (session?.balance !== undefined && maxPrice > session.balance) {
     const advice = `It has ${formatCount(session.balance, "credit")}. Remove files, or ask your administrator for more.`;
     const title = `The account ${price > session.balance ? "cannot" : "may be unable to"} pay for all of this.`;
     elements.push(createNotice("warning", title, advice));
@@ -169,11 +200,14 @@ function describeSelection(prices) {
     const title = `${formatCount(selectedFiles.size - readyFiles.length, "file")} will be left out.`;
     elements.push(createNotice("warning", title, "See the notes above."));
   }
-  const storeButton = createButton(describeStoring(readyFiles), async () => {
-    const selection = Object.assign(getElement("selection", HTMLElement), { inert: true });
-    await storeFiles(readyFiles).catch(reviewSelection);
-    selection.inert = false;
-  });
+  const storeButton = createButton(
+    `${describeStoring(readyFiles)}${bundleInput.checked ? " as one filing" : ""}`,
+    async () => {
+      const selection = Object.assign(getElement("selection", HTMLElement), { inert: true });
+      await storeFiles(readyFiles).catch(reviewSelection);
+      selection.inert = false;
+    },
+  );
   storeButton.className = "primary";
   return [...elements, createActionBar(storeButton, clearButton)];
 }
@@ -197,6 +231,7 @@ function reviewSelection() {
 
 prefixInput.value = prefixInput.defaultValue = session?.rights?.prefix ?? "";
 prefixInput.addEventListener("input", reviewSelection);
+bundleInput.addEventListener("change", reviewSelection);
 privateInput.addEventListener("change", () => {
   for (const file of selectedFiles) file.quotedPath = null;
   reviewSelection();

@@ -8,7 +8,7 @@ import { ResultArea } from "./result-area.js";
 /**
  * @typedef {{name: string, scopes: string[], prefix: string, encrypt: boolean, monthly_budget: number | null,
  *   spent: number | null}} Rights
- * @typedef {{token: string, accountId: string, balance: number, expiryWarning: string | null, rights?: Rights,
+ * @typedef {{token: string, accountId: string, balance?: number, expiryWarning?: string | null, rights?: Rights,
  *   encryptPrefixes?: string[]}} Session
  */
 
@@ -22,13 +22,14 @@ export const session = JSON.parse(sessionStorage.getItem(STORAGE_KEY) ?? "null")
 
 /**
  * @param {string} token
+ * @param {"v1/account" | "v1/account/token"} path The second has no balance, and works during an outage.
  * @returns {Promise<Session>}
  */
-async function fetchSession(token) {
+async function fetchSession(token, path) {
   if (!/^[ -~]+$/.test(token)) throw new ApiError("unauthorized", "a token consists of printable ASCII characters");
-  /** @type {{account_id: string, balance: number, expiry_warning: string | null, token: Rights,
+  /** @type {{account_id: string, balance?: number, expiry_warning?: string | null, token: Rights,
    *   encrypt_prefixes: string[]}} */
-  const account = await fetchJson("v1/account", { token });
+  const account = await fetchJson(path, { token });
   const { account_id: accountId, balance, expiry_warning: expiryWarning, token: rights } = account;
   return { token, accountId, balance, expiryWarning, rights, encryptPrefixes: account.encrypt_prefixes };
 }
@@ -54,7 +55,8 @@ export function lacksScope(scope) {
 
 function showAccount() {
   if (!session) return;
-  const text = `Account ${session.accountId.slice(0, 8)} · ${formatCount(session.balance, "credit")}`;
+  const balanceText = session.balance === undefined ? "" : ` · ${formatCount(session.balance, "credit")}`;
+  const text = `Account ${session.accountId.slice(0, 8)}${balanceText}`;
   const budget = getRemainingBudget();
   const budgetText = budget < Infinity ? ` · ${formatCount(budget, "credit")} left in your monthly budget` : "";
   getElement("account-summary", HTMLElement).textContent = text + budgetText;
@@ -66,7 +68,7 @@ function showAccount() {
 /** Keeps the last known balance if the gateway cannot supply it. */
 export async function refreshBalance() {
   if (!session) return;
-  Object.assign(session, await fetchSession(session.token).catch(() => null));
+  Object.assign(session, await fetchSession(session.token, "v1/account").catch(() => null));
   showAccount();
 }
 
@@ -87,7 +89,10 @@ tokenInput.addEventListener("input", () => signInResult.clearResult());
 tokenInput.form?.addEventListener("submit", (event) => {
   event.preventDefault();
   signInResult.runTask("Signing in…", async () => {
-    sessionStorage.setItem(STORAGE_KEY, JSON.stringify(await fetchSession(tokenInput.value.trim())));
+    sessionStorage.setItem(
+      STORAGE_KEY,
+      JSON.stringify(await fetchSession(tokenInput.value.trim(), "v1/account/token")),
+    );
     location.reload();
   });
 });

@@ -49,16 +49,32 @@ function describeProgress(status) {
 
 /**
  * @param {Upload} upload
+ * @returns {[notes: Node[], actions: Node[]]}
+ */
+function describeAcceptance({ acceptance, path }) {
+  if (!acceptance) return [[], []];
+  const saveAcceptance = () => saveBlob(new Blob([acceptance.text]), `${path}.acceptance.json`.replaceAll("/", " - "));
+  const note = createNote(`Accepted ${formatTime(acceptance.acceptedAt)}, by your office's own clock.`);
+  return [[note], [createButton("Download proof of acceptance", saveAcceptance)]];
+}
+
+/**
+ * @param {Upload} upload
  * @returns {[statusElements: Node[], actions: Node[]]}
  */
 function describeUpload(upload) {
   const { status, path } = upload;
+  const [acceptanceNotes, acceptanceActions] = describeAcceptance(upload);
   if (status.state === "saved") {
     const label = createElement("strong", { className: "saved" }, "Saved.");
     const downloadReceipt = () => saveReceipt(new Blob([status.receiptText]), path);
     return [
-      [createNote(label, ` Recorded ${formatTime(status.recordedAt)}`)],
-      [createButton("Download receipt", downloadReceipt), createFileLink(status.fileId, "Details")],
+      [createNote(label, ` Recorded ${formatTime(status.recordedAt)}`), ...acceptanceNotes],
+      [
+        createButton("Download receipt", downloadReceipt),
+        ...acceptanceActions,
+        ...(upload.bundlePaths ? [] : [createFileLink(status.fileId, "Details")]),
+      ],
     ];
   }
   const removeButton = createButton("Remove", () => removeUpload(upload));
@@ -71,6 +87,8 @@ function describeUpload(upload) {
   }
   const [value, text] = describeProgress(status);
   const bar = createElement("progress", { value, ariaLabel: `Progress of ${path}` });
+  if (status.state === "pending")
+    return [[createNote(`Not saved yet. ${text}.`), bar, ...acceptanceNotes], acceptanceActions];
   // After a failed connection the gateway may have the file, so removing it here would not stop it.
   const isRemovable = status.state === "queued" && status.delayCode !== "no_connection";
   return [[createNote(`Not saved yet. ${text}.`), bar], isRemovable ? [removeButton] : []];
@@ -88,11 +106,16 @@ function showUpload(upload) {
     rows.set(upload, (row = createElement("li", {})));
     getElement("upload-list", HTMLElement).prepend(row);
   }
+  // Each poll reports a change, and replacing a button loses a click on it.
+  const pendingText = upload.status.state === "pending" ? JSON.stringify(upload.status) : "";
+  if (pendingText && row.dataset.pendingText === pendingText) return;
+  row.dataset.pendingText = pendingText;
   const [statusElements, actions] = describeUpload(upload);
   const size = createElement(
     "span",
     { className: "note" },
     formatSize(upload.size),
+    upload.bundlePaths ? ` · one filing of ${formatCount(upload.bundlePaths.length, "file")}` : "",
     upload.isPrivate ? " · private" : "",
   );
   const title = createElement("p", {}, createElement("bdi", { className: "name" }, upload.path), " ", size);
@@ -104,20 +127,26 @@ function listUploads(state) {
   return [...uploads].filter((upload) => upload.status.state === state);
 }
 
+/** @param {Upload[]} someUploads */
+function countFiles(someUploads) {
+  return someUploads.reduce((sum, upload) => sum + (upload.bundlePaths?.length ?? 1), 0);
+}
+
 function showChanges() {
   changedUploads.forEach(showUpload);
   changedUploads.clear();
-  const [savedCount, failedCount] = [listUploads("saved").length, listUploads("failed").length];
-  const sentences = [`${savedCount.toLocaleString()} of ${formatCount(uploads.size, "file")} saved.`];
+  const [savedCount, failedCount] = [countFiles(listUploads("saved")), countFiles(listUploads("failed"))];
+  const fileCount = countFiles([...uploads]);
+  const sentences = [`${savedCount.toLocaleString()} of ${formatCount(fileCount, "file")} saved.`];
   if (failedCount > 0) sentences.push(`${failedCount.toLocaleString()} failed.`);
   if ([...uploads].some(needsPage)) sentences.push("Keep this page open while files are being sent.");
-  else if (savedCount + failedCount < uploads.size) sentences.push("You can close this page and come back later.");
+  else if (savedCount + failedCount < fileCount) sentences.push("You can close this page and come back later.");
   const summary = getElement("upload-summary", HTMLElement);
   // A screen reader announces every assignment.
   if (summary.textContent !== sentences.join(" ")) summary.textContent = sentences.join(" ");
   getElement("uploads", HTMLElement).hidden = uploads.size === 0;
   saveAllButton.hidden = clearButton.hidden = savedCount === 0;
-  retryAllButton.hidden = failedCount < 2;
+  retryAllButton.hidden = listUploads("failed").length < 2;
 }
 
 function saveAllReceipts() {

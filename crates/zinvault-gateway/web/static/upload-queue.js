@@ -1,6 +1,7 @@
 /** @file Takes the account's uploads to their receipts, through overload, outages and reloads. */
 
 import { ApiError, hasErrorCode, receiveBody, runConcurrently, sendFile, sendRequest, sleep } from "./api.js";
+import { encodeBundle } from "./bundle.js";
 import { toApiError } from "./errors.js";
 import { getOwnerId, refreshBalance, session } from "./session.js";
 import { accessStore } from "./upload-database.js";
@@ -14,7 +15,7 @@ import { accessStore } from "./upload-database.js";
  *   | {state: "failed", code: string, message: string}} UploadStatus
  * @typedef {[ownerId: string, ...timeMsAndIndex: (string | number)[]]} UploadKey
  * @typedef {{key: UploadKey, path: string, size: number, replaces?: string, isPrivate?: boolean,
- *   status: UploadStatus}} Upload
+ *   bundlePaths?: string[], acceptance?: {acceptedAt: string, text: string}, status: UploadStatus}} Upload
  */
 
 /** Browsers open six connections to a host. One stays free for the rest of the page. */
@@ -54,7 +55,8 @@ function setStatus(upload, status) {
 
 /** @param {Upload} upload */
 function releasePath(upload) {
-  uploadEvents.dispatchEvent(new CustomEvent("release", { detail: upload.path }));
+  for (const path of upload.bundlePaths ?? [upload.path])
+    uploadEvents.dispatchEvent(new CustomEvent("release", { detail: path }));
 }
 
 /** @param {Upload} upload */
@@ -83,31 +85,42 @@ export function enqueueUpload(upload) {
   if (senderCount < SEND_CONCURRENCY && session) runSender(session.token);
 }
 
+/** @type {(directory: string, files: import("./bundle.js").QuotedFile[]) => Omit<Upload, "key" | "status">} */
+function describeBundle(directory, files) {
+  const size = files.reduce((sum, { file }) => sum + file.size, 0);
+  const isPrivate = files.every(({ quote }) => quote.isPrivate);
+  return { path: directory, size, isPrivate, bundlePaths: files.map(({ path }) => path) };
+}
+
 /**
  * Stores the records in one transaction before any upload starts, so a reload keeps all of them or none.
- * @param {{path: string, file: File, quote: import("./quote.js").Quote}[]} files At least one.
+ * @param {import("./bundle.js").QuotedFile[]} files At least one.
+ * @param {string} [bundleDirectory] Makes them one bundle.
  */
-export async function addUploads(files) {
+export async function addUploads(files, bundleDirectory) {
   const [ownerId, timeMs] = [session ? getOwnerId(session) : "", Date.now()];
-  /** @type {Upload[]} */
-  const newUploads = files.map(({ path, file, quote }, index) => ({
-    // The page of an earlier release, which would store the file in public, does not read a key with a string there.
-    key: [ownerId, quote.isPrivate ? String(timeMs) : timeMs, index],
+  const fileRequests = files.map(({ path, file, quote: { replaces, isPrivate } }) => ({
     path,
     size: file.size,
-    replaces: quote.replaces,
-    isPrivate: quote.isPrivate,
+    replaces,
+    isPrivate,
+  }));
+  /** @type {Omit<Upload, "key" | "status">[]} */
+  const requests = bundleDirectory ? [describeBundle(bundleDirectory, files)] : fileRequests;
+  const bodies = bundleDirectory ? [encodeBundle(bundleDirectory, files)] : files.map(({ file }) => file);
+  /** @type {Upload[]} */
+  const newUploads = requests.map((request, index) => ({
+    ...request,
+    // The page of an earlier release, which would store the body as a public file, skips a key with a string there.
+    key: [ownerId, request.isPrivate || request.bundlePaths ? String(timeMs) : timeMs, index],
     status: { state: "queued" },
   }));
   await accessStore("uploads", (store) => newUploads.map((upload) => store.put(upload, upload.key))[0]);
-  const copy = accessStore(
-    "contents",
-    (store) => newUploads.map(({ key }, index) => store.put(files[index].file, key))[0],
-  );
+  const copy = accessStore("contents", (store) => newUploads.map(({ key }, index) => store.put(bodies[index], key))[0]);
   await Promise.race([copy, sleep(MAX_COPY_WAIT_MS)]);
   newUploads.forEach((upload, index) => {
     uploads.add(upload);
-    contents.set(upload, files[index].file);
+    contents.set(upload, bodies[index]);
     enqueueUpload(upload);
   });
 }
@@ -154,9 +167,15 @@ async function sendUpload(upload, token) {
       /** @param {number} fraction */
       const reportProgress = (fraction) => setStatus(upload, { state: "sending", fraction });
       reportProgress(0);
-      const query = { name: upload.path, replaces: upload.replaces, isPrivate: upload.isPrivate };
+      const query = {
+        name: upload.path,
+        replaces: upload.replaces,
+        isPrivate: upload.isPrivate,
+        isBundle: Boolean(upload.bundlePaths),
+      };
       const pending = await sendFile(await openContent(upload), query, token, reportProgress);
       const { file_id: fileId, name_id: nameId, progress } = pending;
+      upload.acceptance = { acceptedAt: pending.acceptance.accepted_at, text: JSON.stringify(pending) };
       return setStatus(upload, { state: "pending", fileId, nameId, progress });
     } catch (error) {
       const { code, message, retryDelayMs } = toApiError(error);
@@ -180,7 +199,10 @@ async function pollReceipt(upload, token) {
     ...(nameId && { name_id: nameId }),
   });
   try {
-    const response = await sendRequest(`v1/files/${fileId}/receipt?${query}`, { token });
+    const response = await sendRequest(
+      upload.bundlePaths ? `v1/bundles/${fileId}/receipt` : `v1/files/${fileId}/receipt?${query}`,
+      { token },
+    );
     // The receipt stays text, because parsing rounds integers above 2^53.
     const receiptText = await receiveBody(response.text());
     const { progress, recorded_at: recordedAt } = JSON.parse(receiptText);

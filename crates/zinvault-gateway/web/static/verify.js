@@ -1,7 +1,15 @@
 /** @file Checks a receipt at the gateway, and a document against it in the browser. */
 
 import { ApiError, fetchJson, hasErrorCode } from "./api.js";
-import { createActionBar, createFieldList, createFileLink, createIdLabel, createNotice, getElement } from "./dom.js";
+import {
+  createActionBar,
+  createElement,
+  createFieldList,
+  createFileLink,
+  createIdLabel,
+  createNotice,
+  getElement,
+} from "./dom.js";
 import { formatCount, formatDate, formatTime } from "./format.js";
 import { computeStoredSize, fetchContent } from "./private.js";
 import { ResultArea } from "./result-area.js";
@@ -27,13 +35,14 @@ async function verifyReceipt(file, signal) {
   // Without its zero bytes, the ASCII of a receipt that an editor saved as UTF-16 reads as UTF-8.
   const text = file.size <= MAX_RECEIPT_BYTES ? (await file.text()).replaceAll("\0", "") : "";
   if (!text.includes('"file_id"') || !text.includes('"network_id"')) throw new ApiError("not_a_receipt");
-  if (text.includes('"chain_hash"')) throw new ApiError("compact_receipt");
+  if (text.includes('"acceptance"') && !text.includes('"proofs"')) throw new ApiError("only_accepted");
+  if (text.includes('"chain_hash"') && !text.includes('"chain"')) throw new ApiError("compact_receipt");
   return fetchJson("v1/receipts/verify", { body: file, signal });
 }
 
 /**
  * A private file's receipt names its ciphertext, so the gateway supplies the plaintext. Null if that needs a key.
- * @param {Receipt} receipt
+ * @param {import("./api.js").BundleFile} receipt Or one file of a bundle's receipt.
  * @param {File} file
  * @param {AbortSignal} signal
  */
@@ -50,6 +59,24 @@ async function compareDocument(receipt, file, signal) {
 }
 
 /**
+ * Returns the one of `candidates` that `file` is, or null if that needs a key.
+ * @param {import("./api.js").BundleFile[]} candidates
+ * @param {File} file
+ * @param {AbortSignal} signal
+ */
+async function findDocument(candidates, file, signal) {
+  let needsKey = false;
+  for (const candidate of candidates) {
+    const isMatch = await compareDocument(candidate, file, signal).catch((error) =>
+      candidates.length > 1 && hasErrorCode(error, "wrong_key") ? null : Promise.reject(error),
+    );
+    if (isMatch) return candidate;
+    needsKey ||= isMatch === null;
+  }
+  return needsKey ? null : undefined;
+}
+
+/**
  * @param {Receipt} receipt
  * @param {File | undefined} file
  * @param {AbortSignal} signal
@@ -59,13 +86,14 @@ async function createVerdict(receipt, file, signal) {
     const advice = "No document has been compared with it. Choose one above to see whether the receipt is for it.";
     return createNotice("info", "The receipt is valid.", advice);
   }
-  const isMatch = await compareDocument(receipt, file, signal);
-  if (isMatch === null) {
+  const match = await findDocument(receipt.bundle?.files ?? [receipt], file, signal);
+  if (match === null) {
     const advice = "To compare the document with it, choose the file's key above, or sign in with its account.";
     return createNotice("info", "The receipt is valid, but it is for a private file.", advice);
   }
-  if (isMatch) {
-    const text = `The archive recorded exactly the contents of “${file.name}” on ${formatTime(receipt.recorded_at)}.`;
+  if (match) {
+    const role = receipt.bundle ? `, as ${match.path ? `“${match.path}”` : "a file"} of this filing` : "";
+    const text = `The archive recorded exactly the contents of “${file.name}” on ${formatTime(receipt.recorded_at)}${role}.`;
     return createNotice("success", "The receipt is valid, and it is for this document.", text);
   }
   const text = `It is a real receipt, but for other contents than those of “${file.name}”. Even saving a document again can change it, so try the original file.`;
@@ -77,18 +105,25 @@ function checkReceipt() {
   if (!receiptFile) return result.clearResult();
   result.runTask("Checking…", async (signal) => {
     const receipt = await verifyReceipt(receiptFile, signal);
+    const { acceptance, bundle } = receipt;
     const fields = createFieldList({
       Receipt: receiptFile.name,
+      Accepted: acceptance?.key_confirmed
+        ? `${formatTime(acceptance.accepted_at)}, as the account itself claims`
+        : undefined,
       Recorded: formatTime(receipt.recorded_at),
       "Paid until": formatDate(receipt.expires_at),
-      Size: formatCount(receipt.size, "byte"),
-      Price: formatCount(receipt.price, "credit"),
+      Size: formatCount(bundle?.files.reduce((sum, file) => sum + file.size, 0) ?? receipt.size, "byte"),
+      Price: formatCount((bundle ?? receipt).price, "credit"),
       "Stored by account": createIdLabel(receipt.account_id),
-      "File id": createIdLabel(receipt.file_id),
-      "SHA-256": createIdLabel(receipt.sha256),
+      [bundle ? "Filing id" : "File id"]: createIdLabel(receipt.file_id),
+      "SHA-256": bundle ? undefined : createIdLabel(receipt.sha256),
+      Files: bundle?.files.map((file) =>
+        createElement("div", {}, createFileLink(file.file_id, file.path ?? file.file_id)),
+      ),
     });
     const link = createFileLink(receipt.file_id, "See whether the copies exist today");
-    return [await createVerdict(receipt, documentFile, signal), fields, createActionBar(link)];
+    return [await createVerdict(receipt, documentFile, signal), fields, ...(bundle ? [] : [createActionBar(link)])];
   });
 }
 

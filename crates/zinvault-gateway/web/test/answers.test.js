@@ -5,7 +5,7 @@ import { execFileSync } from "node:child_process";
 import { randomBytes } from "node:crypto";
 import { dirname, join } from "node:path";
 import { test } from "node:test";
-import { assertNoText, chooseFiles, clickButton, clickDownload, clickLink } from "./browser.js";
+import { assertNoText, callGateway, chooseFiles, clickButton, clickDownload, clickLink } from "./browser.js";
 import { checkLayout, cluster, findRow, openPage, waitForText } from "./browser.js";
 
 /** @import { Page } from "playwright-core" */
@@ -13,18 +13,6 @@ import { checkLayout, cluster, findRow, openPage, waitForText } from "./browser.
 const WRITE_DOCX_SCRIPT =
   "import os, sys, zipfile; z = zipfile.ZipFile(sys.stdout.buffer, 'w'); z.writestr('[Content_Types].xml', os.urandom(999)); z.writestr('word/document.xml', ''); z.close()";
 const [owner, otherOwner, payer] = cluster.clients;
-
-/** @type {(path: string, token: string, body?: Buffer) => Promise<any>} */
-async function callGateway(path, token, body) {
-  const options = {
-    method: body ? "POST" : "GET",
-    headers: { Authorization: `Bearer ${token}` },
-    body: body && new Uint8Array(body),
-  };
-  const response = await fetch(`${cluster.gateways[0].url}/v1/${path}`, options);
-  assert(response.ok, `${path} got status ${response.status}`);
-  return response.json();
-}
 
 /** @type {(name: string, body: Buffer, token?: string) => Promise<{file_id: string}>} */
 const storeFile = (name, body, token = owner.token) =>

@@ -41,6 +41,18 @@ export async function openPage(context, token) {
   return page;
 }
 
+/** @type {(path: string, token: string, body?: Buffer) => Promise<any>} */
+export async function callGateway(path, token, body) {
+  const options = {
+    method: body ? "POST" : "GET",
+    headers: { Authorization: `Bearer ${token}` },
+    body: body && new Uint8Array(body),
+  };
+  const response = await fetch(`${cluster.gateways[0].url}/v1/${path}`, options);
+  assert(response.ok, `${path} got status ${response.status}`);
+  return response.json();
+}
+
 /** @type {(scope: Page | Locator, name: string) => Promise<void>} */
 export const clickButton = (scope, name) => scope.getByRole("button", { name, exact: true }).click();
 

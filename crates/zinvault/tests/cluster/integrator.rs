@@ -58,6 +58,12 @@ fn web_page_stores_and_shares_private_files() {
     run_browser_script("private.test.js", &devnet);
 }
 
+#[test]
+#[ignore = "needs Chromium and `npm ci` in crates/zinvault-gateway/web; .ci/run installs them and runs it"]
+fn web_page_stores_filings_and_works_in_an_outage() {
+    run_browser_test("filings.test.js", "--operators 7");
+}
+
 fn run_browser_test(file_name: &str, devnet_options: &str) {
     run_browser_script(file_name, &Devnet::start(devnet_options));
 }

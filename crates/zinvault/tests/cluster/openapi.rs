@@ -139,6 +139,8 @@ fn gateway_responds_as_its_openapi_document_says() {
         (build_post("/v1/receipts/verify", "{}"), 400),
         (devnet.build_get("/v1/account").bearer_auth(token), 200),
         (devnet.build_get("/v1/account"), 401),
+        (devnet.build_get("/v1/account/token").bearer_auth(token), 200),
+        (devnet.build_get("/v1/account/token"), 401),
         (devnet.build_get("/v1/account/files").bearer_auth(token), 200),
         (devnet.build_get("/v1/account/files"), 401),
         (devnet.build_get("/v1/sites/all/unnamed/?format=json"), 200),
