@@ -9,6 +9,8 @@
 #   rclone COUNT        put and rclone on COUNT files of 2 KiB and of 280 KB, three times each
 #   s3-listing COUNT    latency of a page of 1,000 keys in a bucket of COUNT
 #   catalog-delay COUNT time from a gateway's receipt until ls shows the file, for COUNT uploads
+#   private MIB         public and private files through each interface: 1,000 of 280 KB, and one of MIB
+#   fixity COUNT        audit --full of COUNT files of 2 KiB, a tenth as many of 280 KB, and 1 GiB
 # STORE_FILES names the library's example program; by default it is built from this checkout.
 set -euo pipefail
 
@@ -197,6 +199,61 @@ measure_catalog_delay() {
         until "$ZINVAULT" ls "$index" "${client_options[@]}" &>/dev/null; do sleep 0.1; done
         echo "listed $(($(date +%s%3N) - response_ms)) ms after the receipt"
     done
+}
+
+measure_fixity() {
+    create_files small "$number" 2048
+    create_files filings $((number / 10)) 280000
+    create_files large 4 $((1 << 28))
+    for name in small filings large; do
+        measure_command "put of $name" put "$name"
+        measure_command "full audit of $(find "$name" -type f | wc -l) files in $name" audit "$name" --full --report "$name.xml"
+    done
+}
+
+# Sends the curl configuration on stdin through the HTTP API or S3, as $1 says, and prints the time with the label $2.
+time_requests() {
+    local TIMEFORMAT="$2: %2R s" options=(--parallel --parallel-max 250 --retry 100 -K -)
+    if [[ $1 == s3 ]]; then
+        { time call_s3 "${options[@]}" "${@:3}" >/dev/null 2>retries.log; } 2>&1
+    else
+        { time curl --no-progress-meter -f --fail-early -H "$authorization" "${options[@]}" "${@:3}" >responses 2>retries.log; } 2>&1
+    fi
+}
+
+# Stores and reads $2 files of $3 bytes through each interface. $1 is true for private files.
+measure_encryption() {
+    local label="encrypt=$1, $2 x $3 bytes" name="$1-$2-$RANDOM" put_options=() s3_options=()
+    [[ $1 == false ]] || put_options=(--encrypt) s3_options=(-H 'x-amz-server-side-encryption: AES256')
+    # put would wait until the newest file has been unchanged for 2 s.
+    create_files "$name" "$2" "$3" && sleep 2
+    measure_command "$label, put" put "$name" "${put_options[@]}"
+    measure_command "$label, restore" restore "$name" --output restored
+    diff -r "$name" "restored/$name"
+    rm -r restored "$name"
+
+    create_files "$name" "$2" "$3"
+    find "$name" -type f -printf "upload-file = %p\nurl = $files_url?name=http/%p&encrypt=$1&form=compact&wait_ms=600000\n" |
+        time_requests http "$label, POST" -X POST
+    "$ZINVAULT" ls "http/$name" "${client_options[@]}" 2>/dev/null |
+        jq -r --arg url "$files_url" '"url = \($url)/\(.file_id)\noutput = /dev/null"' >reads.curl
+    time_requests http "$label, GET" -H 'Cache-Control: no-cache' <reads.curl
+    rm -r "$name"
+
+    create_files "$name" "$2" "$3"
+    find "$name" -type f -printf "upload-file = %p\nurl = $bucket_url/%p\n" | time_requests s3 "$label, PutObject" "${s3_options[@]}"
+    find "$name" -type f -printf "url = $bucket_url/%p\n" | time_requests s3 "$label, GetObject" -H 'Cache-Control: no-cache'
+    rm -r "$name"
+}
+
+measure_private() {
+    bucket_url=$(jq -r '.gateways[0].s3_url' cluster.json)/private
+    call_s3 -X PUT "$bucket_url"
+    for is_private in ${ORDER:-false true}; do
+        measure_encryption "$is_private" 1000 280000
+        measure_encryption "$is_private" 1 $((number << 20))
+    done
+    jq '.gateways[].pid' cluster.json | print_peak_memory "peak memory of the gateway"
 }
 
 declare -F "measure_${measurement//-/_}" >/dev/null || { echo "unknown measurement $measurement" >&2 && exit 2; }

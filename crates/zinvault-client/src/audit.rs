@@ -1,22 +1,36 @@
-//! A client's own check of a file's sealed copies: random chunks, verified against each holder's recorded root.
+//! A client's own check of a file's sealed copies: random chunks, verified against each holder's recorded root,
+//! and on request every byte.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use serde::Serialize;
+use zinvault_ledger::Hash;
 use zinvault_ledger::batch::MAX_DEMAND_POSITIONS;
 use zinvault_ledger::chunk_proof::{ChunkProof, ReplicaVersion};
 use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::{AccountId, FileId, OperatorId, REPLICA_COUNT, VolumeId};
 
 use crate::receipt::Receipt;
-use crate::transport::CallError;
+use crate::transport::{CallError, Node};
 use crate::wire::ChunkProofRequest;
 use crate::{AccountKey, Client, ClientError};
 
 /// A holder retires a version once a newer one is final, so a request for a growing volume may come too late.
 const MAX_VERSION_RETRY_COUNT: usize = 4;
+/// About the length of a chunk with its proofs.
+const PROOF_LENGTH: u64 = 2 << 10;
+
+/// What each holder must supply.
+#[derive(Debug, Clone, Copy)]
+pub struct AuditScope {
+    /// The random chunks whose sealed form it must prove. That shows that the copy is its own.
+    pub sample_count: u64,
+    /// Whether it must also send the whole file.
+    pub reads_all_bytes: bool,
+}
 
 /// The verdict on one copy.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
@@ -54,6 +68,9 @@ pub struct CopyAudit {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
 pub struct FileAudit {
     pub file_id: FileId,
+    pub size: u64,
+    pub sha256: Hash,
+    pub has_read_all_bytes: bool,
     pub volume_id: VolumeId,
     pub chunk_count: u64,
     /// The number of distinct chunks requested from each holder.
@@ -69,23 +86,49 @@ impl FileAudit {
 }
 
 impl Client {
-    /// Has each holder of the latest deal that `reader` may read prove `sample_count` random chunks, or all of them.
+    /// Checks each holder's copy of the latest deal that `reader` may read.
     pub async fn audit_file(
         &self,
         file_id: FileId,
         account_id: Option<AccountId>,
-        sample_count: u64,
-        reader: Option<&AccountKey>,
+        AuditScope { sample_count, reads_all_bytes }: AuditScope,
+        reader: Option<&Arc<AccountKey>>,
     ) -> Result<FileAudit, ClientError> {
         let receipt = self.find_auditable_receipt(file_id, account_id, reader.map(|reader| reader.id)).await?;
         let (entry, volume_id) = (receipt.entry(), receipt.saved().volume_id);
         let volume = self.state.volumes.run_query(volume_id).await?.ok_or(ClientError::NotFound { file_id })?;
         let (chunk_count, sample_count) = (entry.chunk_count(), sample_count.clamp(1, entry.chunk_count()));
         let copies = volume.list_auditable_copies(entry.first_chunk..entry.end_chunk());
-        let audits = copies
-            .into_iter()
-            .map(|copy| self.audit_copy(volume_id, copy, draw_positions(entry, sample_count), reader));
-        Ok(FileAudit { file_id, volume_id, chunk_count, sample_count, replicas: join_all(audits).await })
+        // A volume is large, and many audits may be waiting.
+        drop(volume);
+        let audit_copy = async |(operator_id, version)| {
+            let nodes = self.light_client.resolve_operators(&BTreeSet::from([operator_id])).await;
+            let node =
+                nodes.first().ok_or(CallError::Connect("the operator has no address on the ledger".to_owned()))?;
+            let positions = draw_positions(entry, sample_count);
+            self.check_samples(node, volume_id, (operator_id, version), &positions, reader.map(|it| &**it)).await?;
+            if reads_all_bytes {
+                Box::pin(self.check_whole_copy(node, volume_id, entry, reader)).await?;
+            }
+            Ok::<_, AuditVerdict>(AuditVerdict::Passed)
+        };
+        let results = join_all(copies.iter().copied().map(audit_copy)).await;
+        let describe_copy = |((operator_id, _), result): (_, Result<_, _>)| CopyAudit {
+            operator_id,
+            verdict: result.unwrap_or_else(|verdict| verdict),
+        };
+        let (DealEntry { size, sha256, .. }, replicas) =
+            (*entry, copies.into_iter().zip(results).map(describe_copy).collect());
+        Ok(FileAudit {
+            file_id,
+            size,
+            sha256,
+            has_read_all_bytes: reads_all_bytes,
+            volume_id,
+            chunk_count,
+            sample_count,
+            replicas,
+        })
     }
 
     /// Holders prove a withheld deal only to its account, and their refusal must not count as a failed audit.
@@ -108,40 +151,41 @@ impl Client {
         Err(order.build_read_error())
     }
 
-    async fn audit_copy(
+    async fn check_samples(
         &self,
+        node: &Node,
         volume_id: VolumeId,
         (operator_id, mut version): (OperatorId, ReplicaVersion),
-        positions: Vec<u64>,
+        positions: &[u64],
         reader: Option<&AccountKey>,
-    ) -> CopyAudit {
-        let mut result = self.check_chunks(volume_id, operator_id, version, &positions, reader).await;
+    ) -> Result<(), AuditVerdict> {
+        let mut result = self.check_chunks(node, volume_id, operator_id, version, positions, reader).await;
         for _ in 0..MAX_VERSION_RETRY_COUNT {
             let Err(AuditVerdict::NoProof { .. }) = result else { break };
             let Ok(Some(volume)) = self.state.volumes.run_query(volume_id).await else { break };
             let current = volume.find_replica(&operator_id).filter(|current| current.is_holder());
             let Some(current) = current.filter(|current| current.version != version) else { break };
             version = current.version;
-            result = self.check_chunks(volume_id, operator_id, version, &positions, reader).await;
+            result = self.check_chunks(node, volume_id, operator_id, version, positions, reader).await;
         }
-        CopyAudit { operator_id, verdict: result.err().unwrap_or(AuditVerdict::Passed) }
+        result
     }
 
     async fn check_chunks(
         &self,
+        node: &Node,
         volume_id: VolumeId,
         operator_id: OperatorId,
         version: ReplicaVersion,
         positions: &[u64],
         reader: Option<&AccountKey>,
     ) -> Result<(), AuditVerdict> {
-        let nodes = self.light_client.resolve_operators(&BTreeSet::from([operator_id])).await;
-        let node = nodes.first().ok_or(CallError::Connect("the operator has no address on the ledger".to_owned()))?;
         let (network_id, seal_rounds) = (self.network().id(), self.network().parameters().seal_rounds());
         for positions in positions.chunks(MAX_DEMAND_POSITIONS) {
             let request = ChunkProofRequest { volume_id, version, positions: positions.to_vec() };
-            let response = node.send_read_request(self, &request, reader, Duration::ZERO);
-            let proofs: Vec<ChunkProof> = self.limit_unhedged_call(response).await?;
+            let call_node = || Box::pin(node.send_read_request(self, &request, reader, Duration::ZERO));
+            let (proofs, _permit): (Vec<ChunkProof>, _) =
+                self.run_holder_call(node, PROOF_LENGTH * positions.len() as u64, call_node).await?;
             if !proofs.iter().map(|proof| &proof.position).eq(positions) {
                 return Err(AuditVerdict::InvalidProof {
                     cause: format!("the proofs are not those of positions {positions:?}"),

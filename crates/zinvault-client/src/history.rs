@@ -323,10 +323,7 @@ impl Client {
     }
 
     /// Awaits a call that no other node can answer instead. A frozen node delays the caller for a few blocks.
-    pub(crate) async fn limit_unhedged_call<T>(
-        &self,
-        call: impl Future<Output = Result<T, CallError>>,
-    ) -> Result<T, CallError> {
+    async fn limit_unhedged_call<T>(&self, call: impl Future<Output = Result<T, CallError>>) -> Result<T, CallError> {
         let response = tokio::time::timeout(3 * self.network().time_unit(), call);
         response.await.map_err(|_| CallError::Timeout)?
     }

@@ -42,7 +42,7 @@ mod upload;
 mod withholding;
 
 pub use account::{AccountKey, AccountStatus};
-pub use audit::{AuditVerdict, CopyAudit, FileAudit};
+pub use audit::{AuditScope, AuditVerdict, CopyAudit, FileAudit};
 pub use chain::read_checkpoint;
 pub use client::Client;
 pub use deal_history::{DealHistory, PastDeals};

@@ -3,6 +3,7 @@
 //! The methods of [`Client`] always ask the holders. Only a [`ReadCache`] answers from memory.
 
 mod cache;
+mod copy_check;
 mod decryption;
 mod locator;
 mod read_ahead;
@@ -45,6 +46,7 @@ pub(crate) struct ReadState {
     timers: Arc<TransferTimers>,
     locator: Batcher<FileId, Vec<OperatorId>>,
     read_ahead_permits: Arc<Semaphore>,
+    copy_checks: copy_check::CopyChecks,
     /// A hint.
     holder_ids: Mutex<LruCache<FileId, Box<[OperatorId]>>>,
     /// When each of these operators was last found to lack the route of a [`crate::wire::ReadRequest`].
@@ -62,6 +64,7 @@ impl ReadState {
                 locator::locate_files(light_client.clone(), downlink.clone(), timers.clone(), batch)
             }),
             read_ahead_permits: Arc::new(Semaphore::new(MAX_READ_AHEAD_PARTS)),
+            copy_checks: Default::default(),
             holder_ids: Mutex::new(LruCache::new(MAX_LOCATED_FILES)),
             earlier_release_times: Mutex::default(),
         }

@@ -167,6 +167,11 @@ impl Reservation {
         LinkLoad { queue_delay: Duration::from_secs_f64(queue_delay_s), fair_rate, transfer_count }
     }
 
+    /// Records that `length` bytes have arrived, after one request to `node`.
+    pub fn record_response(&self, length: u64, node: &super::Node) {
+        self.record_delivery(length, node.round_trip.get_minimum().unwrap_or_default());
+    }
+
     /// Records that `length` bytes have arrived, after requests whose least round trips add up to `round_trip`.
     pub(super) fn record_delivery(&self, length: u64, round_trip: Duration) {
         self.downlink.window.lock().record_delivery(self, length + REQUEST_OVERHEAD_BYTES, round_trip);

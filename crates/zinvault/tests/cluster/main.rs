@@ -14,6 +14,7 @@ mod environment;
 mod expiry;
 mod file_index;
 mod file_status;
+mod fixity;
 mod flooding_peer;
 mod founders;
 mod frozen_operators;

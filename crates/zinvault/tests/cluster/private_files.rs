@@ -1,33 +1,13 @@
 //! Private files through the command line. `tests/s3/private_checks.py` covers the gateway.
 
 use std::path::Path;
-use std::process::{Command, Output};
 
 use serde_json::Value;
 use zinvault_client::config::{ClientConfig, write_toml_file};
 
-use crate::harness::{Devnet, build_command, compute_file_id, generate_content, list_files, parse_success};
+use crate::harness::{Devnet, compute_file_id, expect_failure, generate_content, list_files, run_call};
 
 const SECRET_TEXT: &[u8] = b"The witness is Erika Mustermann.";
-
-fn build_call(devnet: &Devnet, arguments: &str) -> Command {
-    let arguments = Vec::from_iter(arguments.split_whitespace());
-    let mut command = build_command(&Vec::from_iter(arguments.iter().map(|argument| argument as _)));
-    command.current_dir(devnet.get_path(""));
-    command
-}
-
-#[track_caller]
-fn run_call(devnet: &Devnet, arguments: &str) -> Vec<Value> {
-    parse_success(build_call(devnet, arguments).output().unwrap())
-}
-
-#[track_caller]
-fn expect_failure(devnet: &Devnet, arguments: &str, expected_text: &str) {
-    let Output { status, stderr, .. } = build_call(devnet, arguments).output().unwrap();
-    let stderr = String::from_utf8_lossy(&stderr);
-    assert!(!status.success() && stderr.contains(expected_text), "{arguments}: {status}: {stderr}");
-}
 
 fn read_file(devnet: &Devnet, name: &str) -> Vec<u8> {
     std::fs::read(devnet.get_path(name)).unwrap()

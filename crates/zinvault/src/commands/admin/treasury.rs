@@ -2,12 +2,13 @@
 
 use anyhow::Result;
 use zinvault_client::time::format_timestamp;
+use zinvault_ledger::ids::FileId;
 use zinvault_ledger::state::{Transfer, TransferCursor, TransferIndex, TransferKind};
 use zinvault_ledger::withholding::{Order, OrderKind, WithholdingRecord};
 
 use super::ConfigArguments;
 use super::signatures::{SignArguments, SubmitArguments};
-use crate::commands::client::withholding::{OrderArguments, print_order};
+use crate::commands::client::withholding::{ReasonArguments, describe_order};
 use crate::output::Output;
 use crate::process::run_async;
 
@@ -29,8 +30,10 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct OrderSignArguments {
+    /// The file's BLAKE3 hash, as its receipt and `zinvault ls` show it.
+    file_id: FileId,
     #[command(flatten)]
-    order: OrderArguments,
+    reason: ReasonArguments,
     /// The number of the treasury's earlier orders for the file [default: 0 to withhold, 1 to reinstate].
     #[arg(long)]
     sequence: Option<u64>,
@@ -55,7 +58,8 @@ pub fn run(command: Command, output: Output) -> Result<()> {
         Command::Submit(arguments) => {
             let (order, signers) = arguments.combine_signatures()?;
             run_async(arguments.config.run_with_client(async |client, _| {
-                print_order(client, client.submit_order(order, signers).await?, output).await
+                let (fields, text) = describe_order(client, client.submit_order(order, signers).await?).await;
+                output.print_result(&fields, text)
             }))
         }
         Command::Status(config) => run_async(config.run_with_client(async |client, _| {
@@ -82,8 +86,8 @@ pub fn run(command: Command, output: Output) -> Result<()> {
 }
 
 fn sign_order(kind: OrderKind, arguments: OrderSignArguments, output: Output) -> Result<()> {
-    arguments.order.check_reason(kind)?;
-    let OrderSignArguments { order: OrderArguments { file_id, reason }, sequence, signer } = arguments;
+    let OrderSignArguments { file_id, reason, sequence, signer } = arguments;
+    let reason = reason.get_reason(kind)?;
     let sequence = sequence.unwrap_or((kind == OrderKind::Reinstate).into());
     let order = Order { kind, file_id, account_id: None, sequence, reason };
     order.validate_format()?;

@@ -3,20 +3,23 @@
 use std::ffi::OsString;
 
 use anyhow::Result;
+use serde_json::json;
 use zinvault_client::{FileHistory, HistoryDeal};
 use zinvault_ledger::history::HistoryGap;
 use zinvault_ledger::ids::AccountId;
 use zinvault_ledger::outcome::Outcome;
 use zinvault_ledger::standby::StandbyStatus;
 
-use super::read::resolve_file_id;
+use super::selection::Selection;
 use super::session::{ConfigArguments, open_optional_catalog};
 use crate::output::Output;
 
-/// Selects one deal of a saved file.
+const MAX_CONCURRENT_FILES: usize = 32;
+
+/// Selects saved files and their deals.
 #[derive(clap::Args)]
 pub struct DealArguments {
-    /// The file's BLAKE3 hash in hexadecimal, or its path in the account's catalog.
+    /// The file's BLAKE3 hash in hexadecimal, or a file or directory in the account's catalog. `.` is all of it.
     #[arg(value_name = "FILE_ID_OR_PATH")]
     pub source: OsString,
     /// Use only this account's deals [default: those of all accounts].
@@ -31,10 +34,16 @@ pub async fn show_history(arguments: DealArguments, output: Output) -> Result<()
     let operation = config.run_with_client(async |client, config| {
         // It has the first receipt of a renewed file.
         open_optional_catalog(client, config)?;
-        Ok(client.get_file_history(resolve_file_id(client, config, &source).await?, account).await?)
+        let describe_file = async |file_id| {
+            let history = client.get_file_history(file_id, account).await?;
+            Ok((json!(history), format_history(&history)))
+        };
+        Selection::resolve(client, config, &source)
+            .await?
+            .print_results(output, MAX_CONCURRENT_FILES, describe_file)
+            .await
     });
-    let history = operation.await?;
-    output.print_result(&history, format_history(&history))
+    operation.await
 }
 
 fn format_history(history: &FileHistory) -> String {

@@ -9,6 +9,7 @@ mod put;
 mod read;
 mod renewal;
 mod report;
+mod selection;
 pub(super) mod session;
 mod statement;
 mod status;
@@ -35,11 +36,11 @@ pub enum Command {
     Get(read::GetArguments),
     /// Check a receipt, offline or against the current voters, and explain what it proves.
     Verify(verify::Arguments),
-    /// Show the state of the network or of one file.
+    /// Show the state of the network, of one file or of a directory's files.
     Status(status::StatusArguments),
     /// Show a file's deal, seals, audits and repairs, each proven against the ledger.
     History(history::DealArguments),
-    /// Check random chunks of each holder's sealed copy of a file.
+    /// Check each holder's copy of a file or of a directory's files, and write a fixity report.
     Audit(audit::Arguments),
     /// Save the latest verified checkpoint, for `verify --checkpoint`.
     Checkpoint(status::CheckpointArguments),
@@ -61,7 +62,7 @@ pub enum Command {
     Expiries(renewal::ExpiriesArguments),
     /// Pay for a new term for some of the account's files, or stop renewing a path.
     Renew(renewal::RenewArguments),
-    /// Stop the serving of one of the account's files to others, for a fee. Nothing is erased.
+    /// Stop the serving of the account's file or directory to others, for a fee for each file. Nothing is erased.
     Withhold(withholding::Arguments),
     /// Undo `withhold`.
     Reinstate(withholding::Arguments),
@@ -85,7 +86,7 @@ impl Command {
             Self::Verify(arguments) => verify::verify_receipt(arguments, output).await,
             Self::Status(arguments) => status::show_status(arguments, output).await,
             Self::History(arguments) => history::show_history(arguments, output).await,
-            Self::Audit(arguments) => audit::audit_file(arguments, output).await,
+            Self::Audit(arguments) => audit::audit_files(arguments, output).await,
             Self::Checkpoint(arguments) => status::save_checkpoint(arguments, output).await,
             Self::Ls(arguments) => listing::list_files(arguments, output).await,
             Self::Restore(arguments) => listing::restore_files(arguments, output).await,
@@ -96,8 +97,8 @@ impl Command {
             Self::Statement(arguments) => statement::show_statement(arguments, output).await,
             Self::Expiries(arguments) => renewal::list_expiries(arguments, output).await,
             Self::Renew(arguments) => renewal::renew_files(arguments, output).await,
-            Self::Withhold(arguments) => withholding::issue_order(OrderKind::Withhold, arguments, output).await,
-            Self::Reinstate(arguments) => withholding::issue_order(OrderKind::Reinstate, arguments, output).await,
+            Self::Withhold(arguments) => withholding::issue_orders(OrderKind::Withhold, arguments, output).await,
+            Self::Reinstate(arguments) => withholding::issue_orders(OrderKind::Reinstate, arguments, output).await,
         }
     }
 }

@@ -26,6 +26,11 @@ pub fn format_path(path: &Path) -> String {
     path.to_str().filter(|text| !text.contains(char::is_control)).map_or_else(|| format!("{path:?}"), str::to_owned)
 }
 
+/// Keeps a spreadsheet from evaluating `text` as a formula.
+pub fn escape_cell(text: String) -> String {
+    if text.trim_start().starts_with(['=', '+', '-', '@']) { format!("'{text}") } else { text }
+}
+
 /// Prints one line on stderr. A full disk there must not stop work that is already paid for.
 pub fn print_message(message: impl Display) {
     let _ = writeln!(std::io::stderr(), "{message}");

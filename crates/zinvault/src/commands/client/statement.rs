@@ -6,7 +6,7 @@ use zinvault_archive::{LineKind, StatementLine};
 use zinvault_client::time::format_timestamp;
 use zinvault_ledger::ids::FileId;
 
-use super::report::format_path;
+use super::report::{escape_cell, format_path};
 use super::session::ArchiveArguments;
 use crate::output::Output;
 
@@ -47,11 +47,6 @@ impl From<StatementLine> for Row {
             reference: line.reference,
         }
     }
-}
-
-/// Keeps a spreadsheet from evaluating `text` as a formula.
-fn escape_cell(text: String) -> String {
-    if text.trim_start().starts_with(['=', '+', '-', '@']) { format!("'{text}") } else { text }
 }
 
 fn write_csv(rows: impl Iterator<Item = Row>, destination: impl std::io::Write) -> csv::Result<()> {

@@ -10,14 +10,17 @@ use zinvault_ledger::ids::REPLICA_COUNT;
 use zinvault_ledger::standby::{Protection, ProtectionCounts};
 use zinvault_ledger::state::{REPAIR_TARGET_SECONDS, RepairCapacity};
 
-use super::read::resolve_file_id;
 use super::report::{describe_path, format_path, merge_fields};
+use super::selection::Selection;
 use super::session::ConfigArguments;
 use crate::output::{Output, format_declaration};
 
+/// Each holds a segment.
+const MAX_CONCURRENT_FILES: usize = 64;
+
 #[derive(clap::Args)]
 pub struct StatusArguments {
-    /// Show this file instead of the network.
+    /// Show this file, or each file of this directory of the catalog, instead of the network.
     #[arg(value_name = "FILE_ID_OR_PATH")]
     source: Option<OsString>,
     #[command(flatten)]
@@ -27,9 +30,14 @@ pub struct StatusArguments {
 pub async fn show_status(arguments: StatusArguments, output: Output) -> Result<()> {
     let operation = arguments.config.run_with_client(async |client, config| match &arguments.source {
         Some(source) => {
-            let file_id = resolve_file_id(client, config, source).await?;
-            let status = client.get_deal_status(&client.find_status_deal(file_id).await?).await?;
-            output.print_result(&status, format_file_status(&status))
+            let describe_file = async |file_id| {
+                let status = client.get_deal_status(&client.find_status_deal(file_id).await?).await?;
+                Ok((json!(status), format_file_status(&status)))
+            };
+            Selection::resolve(client, config, source)
+                .await?
+                .print_results(output, MAX_CONCURRENT_FILES, describe_file)
+                .await
         }
         None => {
             let status = client.get_network_status().await?;

@@ -69,6 +69,27 @@ pub fn run_failing_command(arguments: &[&dyn AsRef<OsStr>]) -> String {
     String::from_utf8_lossy(&output.stderr).into_owned()
 }
 
+/// Builds a call in the directory of `devnet`, with the `arguments` that spaces separate.
+pub fn build_call(devnet: &Devnet, arguments: &str) -> Command {
+    let arguments = Vec::from_iter(arguments.split_whitespace());
+    let mut command = build_command(&Vec::from_iter(arguments.iter().map(|argument| argument as _)));
+    command.current_dir(devnet.get_path(""));
+    command
+}
+
+#[track_caller]
+pub fn run_call(devnet: &Devnet, arguments: &str) -> Vec<Value> {
+    parse_success(build_call(devnet, arguments).output().unwrap())
+}
+
+/// Asserts that the call fails with `expected_text` on stderr.
+#[track_caller]
+pub fn expect_failure(devnet: &Devnet, arguments: &str, expected_text: &str) {
+    let Output { status, stderr, .. } = build_call(devnet, arguments).output().unwrap();
+    let stderr = String::from_utf8_lossy(&stderr);
+    assert!(!status.success() && stderr.contains(expected_text), "{arguments}: {status}: {stderr}");
+}
+
 /// Lists the files under `directory`, at any depth.
 pub fn list_files(directory: &Path) -> Vec<PathBuf> {
     let entries = walkdir::WalkDir::new(directory).into_iter().flatten();
