@@ -1,7 +1,6 @@
 //! A client's own check of a file's sealed copies: random chunks, verified against each holder's recorded root,
 //! and on request every byte.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,8 +12,9 @@ use zinvault_ledger::chunk_proof::{ChunkProof, ReplicaVersion};
 use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::{AccountId, FileId, OperatorId, REPLICA_COUNT, VolumeId};
 
+use crate::read::AuditedHolder;
 use crate::receipt::Receipt;
-use crate::transport::{CallError, Node};
+use crate::transport::CallError;
 use crate::wire::ChunkProofRequest;
 use crate::{AccountKey, Client, ClientError};
 
@@ -102,13 +102,11 @@ impl Client {
         // A volume is large, and many audits may be waiting.
         drop(volume);
         let audit_copy = async |(operator_id, version)| {
-            let nodes = self.light_client.resolve_operators(&BTreeSet::from([operator_id])).await;
-            let node =
-                nodes.first().ok_or(CallError::Connect("the operator has no address on the ledger".to_owned()))?;
+            let holder = &self.resolve_holder(operator_id).await?;
             let positions = draw_positions(entry, sample_count);
-            self.check_samples(node, volume_id, (operator_id, version), &positions, reader.map(|it| &**it)).await?;
+            self.check_samples(holder, volume_id, (operator_id, version), &positions, reader.map(|it| &**it)).await?;
             if reads_all_bytes {
-                Box::pin(self.check_whole_copy(node, volume_id, entry, reader)).await?;
+                Box::pin(self.check_whole_copy(holder, volume_id, entry, reader)).await?;
             }
             Ok::<_, AuditVerdict>(AuditVerdict::Passed)
         };
@@ -153,27 +151,27 @@ impl Client {
 
     async fn check_samples(
         &self,
-        node: &Node,
+        holder: &AuditedHolder,
         volume_id: VolumeId,
         (operator_id, mut version): (OperatorId, ReplicaVersion),
         positions: &[u64],
         reader: Option<&AccountKey>,
     ) -> Result<(), AuditVerdict> {
-        let mut result = self.check_chunks(node, volume_id, operator_id, version, positions, reader).await;
+        let mut result = self.check_chunks(holder, volume_id, operator_id, version, positions, reader).await;
         for _ in 0..MAX_VERSION_RETRY_COUNT {
             let Err(AuditVerdict::NoProof { .. }) = result else { break };
             let Ok(Some(volume)) = self.state.volumes.run_query(volume_id).await else { break };
             let current = volume.find_replica(&operator_id).filter(|current| current.is_holder());
             let Some(current) = current.filter(|current| current.version != version) else { break };
             version = current.version;
-            result = self.check_chunks(node, volume_id, operator_id, version, positions, reader).await;
+            result = self.check_chunks(holder, volume_id, operator_id, version, positions, reader).await;
         }
         result
     }
 
     async fn check_chunks(
         &self,
-        node: &Node,
+        holder: &AuditedHolder,
         volume_id: VolumeId,
         operator_id: OperatorId,
         version: ReplicaVersion,
@@ -183,9 +181,9 @@ impl Client {
         let (network_id, seal_rounds) = (self.network().id(), self.network().parameters().seal_rounds());
         for positions in positions.chunks(MAX_DEMAND_POSITIONS) {
             let request = ChunkProofRequest { volume_id, version, positions: positions.to_vec() };
-            let call_node = || Box::pin(node.send_read_request(self, &request, reader, Duration::ZERO));
+            let call_node = || Box::pin(holder.node.send_read_request(self, &request, reader, Duration::ZERO));
             let (proofs, _permit): (Vec<ChunkProof>, _) =
-                self.run_holder_call(node, PROOF_LENGTH * positions.len() as u64, call_node).await?;
+                self.run_holder_call(holder, PROOF_LENGTH * positions.len() as u64, call_node).await?;
             if !proofs.iter().map(|proof| &proof.position).eq(positions) {
                 return Err(AuditVerdict::InvalidProof {
                     cause: format!("the proofs are not those of positions {positions:?}"),

@@ -25,6 +25,7 @@ use zinvault_ledger::ids::{FileId, OperatorId};
 use zinvault_seal::content::count_segments;
 
 pub use self::cache::{CacheStatistics, ReadCache};
+pub(crate) use self::copy_check::AuditedHolder;
 use self::decryption::{PLAINTEXT_SEGMENT_LENGTH, decrypt_segment};
 use self::read_ahead::{MAX_READ_AHEAD_PARTS, Priority, ReadLimits, read_ahead};
 use self::source::{LAST_SEGMENT, SegmentSource, VerifiedPart};

@@ -108,6 +108,8 @@ pub(crate) struct Node {
     pub upload_groups: UploadGroups,
     /// Selects the pool for calls other than uploads.
     pub(super) is_preferred: AtomicBool,
+    /// Selects the pool for audits instead.
+    is_audited: AtomicBool,
     pools: Arc<ConnectionPools>,
     proxy: Option<Intercept>,
     /// Until then the URL counts as checked.
@@ -131,6 +133,7 @@ impl Node {
             transfers: TransferHistory::default(),
             upload_groups: UploadGroups::default(),
             is_preferred: AtomicBool::new(false),
+            is_audited: AtomicBool::new(false),
             pools: pools.clone(),
             proxy: pools.find_proxy(url),
             url_check_expiry: Mutex::new(None),
@@ -139,6 +142,13 @@ impl Node {
             clock_offset_ms: Mutex::default(),
             archive_room_bytes: Mutex::default(),
         })
+    }
+
+    /// Creates another endpoint of this node, whose calls use the connections for audits.
+    pub fn clone_for_audits(&self) -> Arc<Self> {
+        let node = Self::new(self.operator_id, &self.url, &self.pools);
+        node.is_audited.store(true, Ordering::Relaxed);
+        node
     }
 
     /// Sends `request` and decodes the response, without verifying it.
@@ -150,6 +160,7 @@ impl Node {
     pub async fn send_long_poll<R: Request>(&self, request: &R, wait: Duration) -> Result<R::Response, CallError> {
         let is_preferred = self.is_preferred.load(Ordering::Relaxed);
         let pool = if is_preferred { &self.pools.preferred_queries } else { &self.pools.queries };
+        let pool = if self.is_audited.load(Ordering::Relaxed) { &self.pools.audits } else { pool };
         self.send_pooled_request(pool, request, wait).await
     }
 

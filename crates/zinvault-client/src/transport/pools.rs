@@ -30,6 +30,9 @@ const PROXIED_LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_CONNECTION_COUNT: usize = 16_384;
 /// The long polls for the tip must leave room for other calls.
 const MIN_CONNECTION_COUNT: usize = 8;
+/// An audit mixes short and long responses on all of its connections, so both their number and their buffers are low.
+const MAX_AUDIT_CONNECTION_COUNT: usize = 2048;
+const MAX_AUDIT_BUFFER_LENGTH: usize = 32 << 10;
 
 type HttpClient = Client<Connector, Body>;
 /// The body of a request.
@@ -53,17 +56,18 @@ pub(crate) struct Pool {
     /// The client, and the number of nodes among which it divides the idle connections.
     client: RwLock<(HttpClient, usize)>,
     connector: Connector,
+    max_buffer_length: Option<usize>,
 }
 
 impl Pool {
-    fn new(connector: &Connector, file_limit_divisor: u64) -> Self {
-        let max_connection_count =
-            fit_to_file_limit(MAX_CONNECTION_COUNT, file_limit_divisor).max(MIN_CONNECTION_COUNT);
+    fn new(connector: &Connector, max_count: usize, file_limit_divisor: u64, max_buffer_length: Option<usize>) -> Self {
+        let max_connection_count = fit_to_file_limit(max_count, file_limit_divisor).max(MIN_CONNECTION_COUNT);
         Self {
             permits: Semaphore::new(max_connection_count),
             max_connection_count,
-            client: RwLock::new((build_client(connector, max_connection_count), 1)),
+            client: RwLock::new((build_client(connector, max_connection_count, max_buffer_length), 1)),
             connector: connector.clone(),
+            max_buffer_length,
         }
     }
 
@@ -75,20 +79,27 @@ impl Pool {
     fn set_node_count(&self, node_count: usize) {
         let (mut client, node_count) = (self.client.write(), node_count.next_power_of_two());
         if node_count > client.1 {
-            *client = (build_client(&self.connector, self.max_connection_count / node_count), node_count);
+            *client = (
+                build_client(&self.connector, self.max_connection_count / node_count, self.max_buffer_length),
+                node_count,
+            );
         }
     }
 }
 
-fn build_client(connector: &Connector, max_idle_count_per_node: usize) -> HttpClient {
-    Client::builder(TokioExecutor::new())
+fn build_client(connector: &Connector, max_idle_count_per_node: usize, max_buffer_length: Option<usize>) -> HttpClient {
+    let mut builder = Client::builder(TokioExecutor::new());
+    if let Some(length) = max_buffer_length {
+        builder.http1_max_buf_size(length);
+    }
+    builder
         .pool_timer(TokioTimer::new())
         .pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)
         .pool_max_idle_per_host(max_idle_count_per_node)
         .build(connector.clone())
 }
 
-/// Pools for uploads, for calls to the preferred operators and for other calls, with at most 7/16 of the file descriptors.
+/// Pools for uploads, audits, calls to the preferred operators and other calls, with at most 9/16 of the file descriptors.
 ///
 /// A connection keeps a read buffer as large as its largest response. Uploads need over a thousand connections, and in
 /// a shared pool each of them would sooner or later carry a batch of proofs.
@@ -98,6 +109,7 @@ pub(crate) struct ConnectionPools {
     pub queries: Pool,
     /// On a large network, `queries` keeps one idle connection to a node at most.
     pub preferred_queries: Pool,
+    pub audits: Pool,
     connector: Connector,
 }
 
@@ -111,15 +123,18 @@ impl ConnectionPools {
     /// Creates empty pools for the nodes of `network_id`.
     pub fn new(network_id: NetworkId, policy: AddressPolicy) -> Arc<Self> {
         let connector = Connector { policy: Arc::new(policy), proxies: Arc::new(Matcher::from_env()) };
-        let [uploads, queries, preferred_queries] = [8, 16, 32].map(|divisor| Pool::new(&connector, divisor));
+        let [uploads, queries, preferred_queries] =
+            [8, 16, 32].map(|divisor| Pool::new(&connector, MAX_CONNECTION_COUNT, divisor, None));
+        let audits = Pool::new(&connector, MAX_AUDIT_CONNECTION_COUNT, 16, Some(MAX_AUDIT_BUFFER_LENGTH));
         preferred_queries.set_node_count(PREFERRED_OPERATOR_COUNT);
-        Arc::new(Self { network_id, uploads, queries, preferred_queries, connector })
+        Arc::new(Self { network_id, uploads, queries, preferred_queries, audits, connector })
     }
 
     /// Divides the idle connections among `node_count` nodes, and those for uploads among the entry holders.
     pub fn set_node_count(&self, node_count: usize) {
         self.uploads.set_node_count(node_count.min(BASE_OPEN_VOLUMES));
         self.queries.set_node_count(node_count);
+        self.audits.set_node_count(node_count);
     }
 
     /// Returns the proxy through which `url` is reached.
