@@ -9,8 +9,8 @@
 #   rclone COUNT        put and rclone on COUNT files of 2 KiB and of 280 KB, three times each
 #   s3-listing COUNT    latency of a page of 1,000 keys in a bucket of COUNT
 #   catalog-delay COUNT time from a gateway's receipt until ls shows the file, for COUNT uploads
-#   private MIB         public and private files through each interface: 1,000 of 280 KB, and one of MIB
-#   fixity COUNT        audit --full of COUNT files of 2 KiB, a tenth as many of 280 KB, and 1 GiB
+#   private MIB         public and private files through each interface: 1,000 of 280 KB, and one of MIB. ORDER="true false" swaps them
+#   fixity COUNT        audit --full of COUNT files of 2 KiB, a tenth as many of 280 KB, 1 GiB, and a mix
 # STORE_FILES names the library's example program; by default it is built from this checkout.
 set -euo pipefail
 
@@ -205,7 +205,10 @@ measure_fixity() {
     create_files small "$number" 2048
     create_files filings $((number / 10)) 280000
     create_files large 4 $((1 << 28))
-    for name in small filings large; do
+    # One file in 16 is long, so that every connection carries both kinds of response.
+    create_files mixed "$number" 1500
+    find mixed -type f | sort | awk 'NR % 16 == 0' | while read -r path; do head -c 600000 /dev/urandom >"$path"; done
+    for name in small filings large mixed; do
         measure_command "put of $name" put "$name"
         measure_command "full audit of $(find "$name" -type f | wc -l) files in $name" audit "$name" --full --report "$name.xml"
     done
