@@ -205,7 +205,15 @@ impl Plan {
             for proof in state.list_operator_volumes(&operator_id).filter_map(|it| it.parity.last_saved.as_deref()) {
                 replicas.add_saved_proofs(proof.saved.volume_id, 0, std::slice::from_ref(proof))?;
             }
-            anyhow::Ok(replicas.sync()?)
+            replicas.sync()?;
+            // The first read of a copy that is not loaded writes its look-up file, which an old node has already.
+            drop(replicas);
+            let replicas = self.open_replicas(node, operator_id)?;
+            for volume in state.list_operator_volumes(&operator_id).filter(is_generated) {
+                let version = volume.find_recorded_version(&operator_id).unwrap_or_default();
+                ensure!(replicas.has_version(volume.id, &version)?, "node {} lacks volume {}", node.index, volume.id);
+            }
+            Ok(())
         })
     }
 }
