@@ -7,26 +7,26 @@ use zinvault_seal::content::SEGMENT_LENGTH;
 use zinvault_store::StoreError;
 
 /// The most deal entries, receipt proofs or segments in one response.
-pub(super) const MAX_ITEM_COUNT: usize = 4_096;
+pub const MAX_ITEM_COUNT: usize = 4_096;
 /// The most plaintext or outboard bytes in one response.
 pub(super) const MAX_CONTENT_LENGTH: usize = SEGMENT_LENGTH;
 pub(super) const MAX_REQUEST_LENGTH: usize = 256 << 10;
 
 #[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub(super) struct FileRef {
+pub struct FileRef {
     pub deal_index: u32,
     /// Tells apart the deals that different forks have at `deal_index`.
     pub file_id: FileId,
 }
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
-pub(super) struct Request {
+pub struct Request {
     pub volume_id: VolumeId,
     pub query: Query,
 }
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
-pub(super) enum Query {
+pub enum Query {
     /// Yields the next `Vec<DealEntry>` of `prefix`.
     DealEntries { prefix: VolumePrefix, first_index: u32 },
     /// Yields a `Vec<SavedProof>` in ascending order of `saved_chunk_count`.

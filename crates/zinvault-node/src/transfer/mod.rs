@@ -14,7 +14,7 @@ mod source;
 pub(crate) mod tests;
 mod window;
 
-pub use messages::Refusal;
+pub use messages::{FileRef, MAX_ITEM_COUNT, Query, Refusal, Request};
 pub use parity::encode_stripe;
 pub(crate) use parity::{Encoder, serve_stripes};
 pub use request::PeerError;

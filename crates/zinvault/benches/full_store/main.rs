@@ -16,13 +16,16 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use rand::{Rng, SeedableRng};
+use rayon::prelude::*;
 use serde_json::{Value, json};
 use zinvault_client::wire::LookupRequest;
+use zinvault_ledger::file_keys::KeyDigest;
 use zinvault_ledger::ids::VolumeId;
 use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::state::State;
-use zinvault_ledger::test_utils::build_aged_state;
+use zinvault_ledger::test_utils::{build_aged_state, replace_volume};
 use zinvault_ledger::version::{PROTOCOL_VERSION, ProtocolVersion};
+use zinvault_ledger::volume::Volume;
 use zinvault_node::config::Role;
 use zinvault_store::chain::ChainStore;
 use zinvault_store::index::FileKey;
@@ -134,6 +137,18 @@ async fn main() -> Result<()> {
     Ok(())
 }
 
+/// Gives the full volumes the digests of the keys that [`fill_index`] writes, if their protocol version has digests.
+fn commit_to_generated_keys(mut state: State) -> State {
+    let volumes = Vec::from_iter(state.list_volumes().filter(|it| it.get_key_digest().is_some() && !it.is_founding()));
+    let replace_digest = |volume: &Volume| {
+        let keys = (0..volume.prefix.deal_count).map(|index| FileKey::from(&generate_file_id(volume.id, index)));
+        Volume { key_digests: vec![KeyDigest::default().extend(keys)], ..volume.clone() }
+    };
+    let volumes: Vec<_> = volumes.into_par_iter().map(replace_digest).collect();
+    volumes.into_iter().for_each(|volume| replace_volume(&mut state, volume));
+    state
+}
+
 /// Writes the genesis file and all nodes' data.
 fn fill_directories(directory: &Path, arguments: &Arguments, listeners: &[TcpListener]) -> Result<Workload> {
     eprintln!("generating {} deals in {}", arguments.deals, directory.display());
@@ -141,7 +156,7 @@ fn fill_directories(directory: &Path, arguments: &Arguments, listeners: &[TcpLis
     let parameters = Parameters { volume_bytes, ..Parameters::production() }.to_version(arguments.protocol_version);
     let find_address = |index: usize| listeners[index.checked_sub(FIRST_STAND_IN_INDEX)?].local_addr().ok();
     let mut generator = Generator::with_state(
-        |genesis| build_aged_state(genesis, arguments.volumes as usize),
+        |genesis| commit_to_generated_keys(build_aged_state(genesis, arguments.volumes as usize)),
         parameters,
         find_address,
     );
@@ -184,17 +199,26 @@ async fn measure_restart(node: &mut NodeProcess, workload: &Workload, is_cached:
     Ok(json!({"http_s": http_s, "lookup_s": started_at.elapsed().as_secs_f64()}))
 }
 
-/// Times a node with an empty disk from its start until it has the last final block, through a peer's snapshot.
+/// Times a node with an empty disk from its start until it has the last final block, through a peer's snapshot, and then
+/// until its file index is complete. Under protocol version 4 the stand-in voters cannot supply that.
 async fn measure_join(directory: &Path, peers: &[NodeProcess], workload: &Workload) -> Result<Value> {
     let started_at = Instant::now();
     let node =
         NodeProcess::start(directory, "joiner", 1, Role::Observer, peers.iter().map(|peer| peer.config.p2p.listen))?;
     node.wait_for_metric("finalized_height", workload.final_state.height()).await?;
-    Ok(json!({
+    let mut report = json!({
         "final_block_s": started_at.elapsed().as_secs_f64(),
         "snapshot_bytes": node.config.data_dir.join("chain/snapshot").metadata()?.len(),
-        "peak_memory_mib": read_process_counter(node.info.pid, "status", "VmHWM").map(|kib| kib >> 10),
-    }))
+    });
+    let volume_id = workload.volumes[0].0;
+    if workload.final_state.get_volume(volume_id).is_some_and(|volume| volume.get_key_digest().is_some()) {
+        node.wait_for_response(LookupRequest { file_ids: vec![generate_file_id(volume_id, 0)] }).await?;
+        report["complete_index_s"] = json!(started_at.elapsed().as_secs_f64());
+        report["received_bytes"] = json!(node.get_metric("p2p_received_bytes_total").await);
+        report["hit"] = measure_lookups(&node, workload, true, true).await?;
+    }
+    report["peak_memory_mib"] = json!(read_process_counter(node.info.pid, "status", "VmHWM").map(|kib| kib >> 10));
+    Ok(report)
 }
 
 /// Damages the index page of one file, and times the look-up of that file from its first failure until it succeeds.

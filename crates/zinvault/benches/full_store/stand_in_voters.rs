@@ -1,4 +1,5 @@
-//! Voters that listen on loopback ports and report their status, so that a restarted node can sample them.
+//! Voters that listen on loopback ports and report their status, so that a restarted node can sample them. They
+//! also serve the generated keys of every volume, as its holders would.
 
 use std::net::TcpListener;
 use std::time::Duration;
@@ -7,10 +8,14 @@ use anyhow::Result;
 use tokio::task::JoinSet;
 use zinvault_consensus::{Message, Response, Status};
 use zinvault_ledger::certificate::BlockRef;
+use zinvault_ledger::codec;
+use zinvault_ledger::file_keys::FileKey;
 use zinvault_ledger::state::State;
 use zinvault_ledger::test_utils::derive_operator_keyring;
 use zinvault_net::faults::FaultConfig;
-use zinvault_net::{Network, NetworkConfig};
+use zinvault_net::{Network, NetworkConfig, Protocol};
+use zinvault_node::transfer::{MAX_ITEM_COUNT, Query, Refusal, Request};
+use zinvault_store::index::test_utils::generate_file_id;
 
 /// Replaces `listener` by test operator `key_index`, whose last final block has `state`. It runs in `tasks`.
 ///
@@ -40,6 +45,7 @@ pub fn start_voter(
     let tip = BlockRef { height: state.height(), hash: state.tip_hash() };
     let reply = Message::Status { status: Status { finalized: tip, tip, tip_witness_rank: 0 }, expects_reply: false };
     tasks.spawn(service);
+    tasks.spawn(serve_file_keys(network.clone()));
     tasks.spawn(async move {
         loop {
             let message = network.next_direct_message().await;
@@ -56,4 +62,20 @@ pub fn start_voter(
         }
     });
     Ok(())
+}
+
+async fn serve_file_keys(network: Network) {
+    loop {
+        let inbound = network.next_request(Protocol::Replica).await;
+        tokio::task::spawn_blocking(move || {
+            let response = match codec::decode(&inbound.body, inbound.body.len()) {
+                Ok(Request { volume_id, query: Query::FileKeys { prefix, first_index } }) => {
+                    let deal_indices = (first_index..prefix.deal_count).take(MAX_ITEM_COUNT);
+                    Ok(Vec::from_iter(deal_indices.map(|index| FileKey::from(&generate_file_id(volume_id, index)))))
+                }
+                _ => Err(Refusal::NotStored),
+            };
+            inbound.responder.respond(codec::encode(&response));
+        });
+    }
 }
