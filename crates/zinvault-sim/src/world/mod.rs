@@ -90,9 +90,9 @@ impl World {
         let mut random = ChaCha8Rng::seed_from_u64(config.seed);
         let mut genesis = build_genesis(config.parameters.clone(), config.operator_count, config.account_count);
         config.site_count.into_iter().for_each(|site_count| declare_sites(&mut genesis, site_count));
-        // Copies, shards and the reserve for repair take about four bytes for each stored one.
+        // The generated volumes have up to six copies until their groups form, beside the reserve for repair.
         let min_capacity_bytes =
-            5 * config.parameters.volume_bytes * (config.full_volume_count / config.operator_count) as u64;
+            8 * config.parameters.volume_bytes * (config.full_volume_count / config.operator_count) as u64;
         for profile in genesis.founders.iter_mut().map(|founder| &mut founder.profile) {
             profile.capacity_bytes = profile.capacity_bytes.max(min_capacity_bytes);
             profile.sealing_rate = config.declared_sealing_rate;
