@@ -81,10 +81,10 @@ Nodes did not change.
 | --- | --- |
 | Move the copies for good, as after a changed site | It shifts weight and escrow to whoever is tested, on a public schedule |
 | Time a refresh of the operator's own copy | Nothing checks when the chunks were sealed, and it leaves out the link |
-| Copy and cancel (chosen) | 5 GiB a week for each operator, a third of its refresh work |
+| Copy and cancel (chosen) | 5 GiB a week for each operator, a third of its refresh work. Above 270 MB/s it is 20 s of the declared rate, because a test under 10 s cannot lower one |
 
 With 600 operators, the median is tested after half a week, in which the archive grows by about 3,000 volumes. In the model network, ten operators that declared four times their rate were all tested at 1.0 to 1.3 times
-the real one, and no holder changed. Volumes with a withheld file are not drawn. A drill that finishes nothing in 400 s yields only an upper bound, of 11 MB/s.
+the real one, except one that sealed nothing, and no holder changed. Seven real nodes made and then deleted a drill's copies. Volumes with a withheld file are not drawn. A drill that finishes nothing in 400 s yields only an upper bound, of 11 MB/s.
 
 ## Full disks
 

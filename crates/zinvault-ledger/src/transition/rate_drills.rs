@@ -9,18 +9,22 @@ use super::Transition;
 use super::capacity::SpaceUse;
 use super::moves::is_movable;
 use super::placement::CopyRole;
-use super::rate_tests::MIN_REPAIR_COUNT;
+use super::rate_tests::{MIN_FAILING_DURATION_MS, MIN_REPAIR_COUNT};
 use crate::ids::{CHUNK_BYTES, OperatorId, VolumeId};
 use crate::operator::Operator;
+use crate::parameters::multiply_divide;
 use crate::random::RandomStream;
 use crate::volume::{Replica, Volume};
 
 /// All operators have their turn in this many `audit_period_ms`.
 const LAP_AUDIT_PERIODS: u64 = 168;
 /// One more than a result needs, in case the holders of one serve nothing.
-const VOLUME_COUNT: usize = MIN_REPAIR_COUNT as usize + 1;
+const MIN_VOLUME_COUNT: u64 = MIN_REPAIR_COUNT as u64 + 1;
+const MAX_VOLUME_COUNT: u64 = 32;
+/// A drill should take this long at the declared rate, since a short test cannot lower one.
+const TARGET_DURATION_MS: u64 = 2 * MIN_FAILING_DURATION_MS;
 /// Bounds the work of the block that starts a drill.
-const MAX_DRAW_COUNT: usize = 64;
+const MAX_DRAW_COUNT: usize = 96;
 /// A drill's copies have this multiple of `deadline_ms`.
 const DEADLINE_FACTOR: u64 = 2;
 
@@ -122,6 +126,8 @@ impl Transition<'_> {
         let mut random = RandomStream::new("rate-drill", &(self.state.network_id(), self.state.tick(), operator.id));
         let (mut volume_ids, mut free_bytes) =
             (Vec::new(), candidate.count_usable_bytes(SpaceUse::Growth, self.parameters));
+        let target_bytes = multiply_divide(operator.profile.sealing_rate, TARGET_DURATION_MS, 1_000);
+        let target_count = (target_bytes / self.parameters.volume_bytes).clamp(MIN_VOLUME_COUNT, MAX_VOLUME_COUNT);
         for _ in 0..MAX_DRAW_COUNT {
             let volume_id = random.draw_below(self.state.next_volume_id().into()) as VolumeId;
             let Some(volume) = self.state.peek_volume(volume_id).filter(|it| is_movable(it)) else { continue };
@@ -138,10 +144,10 @@ impl Transition<'_> {
                 volume_ids.push(volume_id);
                 free_bytes -= byte_count;
             }
-            if volume_ids.len() == VOLUME_COUNT {
-                return Some(volume_ids);
+            if volume_ids.len() as u64 == target_count {
+                break;
             }
         }
-        None
+        (volume_ids.len() as u64 >= MIN_VOLUME_COUNT).then_some(volume_ids)
     }
 }

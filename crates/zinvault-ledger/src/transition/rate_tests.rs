@@ -12,7 +12,7 @@ use crate::volume::{Replica, ReplicaStatus, Volume};
 /// A result needs this many finished or missed repairs of at least half a volume, so one slow source cannot decide it.
 pub(super) const MIN_REPAIR_COUNT: u32 = MAX_CONCURRENT_REPAIRS as u32;
 /// A shorter test mostly measures round trips, and cannot lower a rate.
-const MIN_FAILING_DURATION_MS: u64 = 10_000;
+pub(super) const MIN_FAILING_DURATION_MS: u64 = 10_000;
 /// The part of a test that goes to the first request and the last record.
 const LATENCY_ALLOWANCE_MS: u64 = 2_000;
 

@@ -241,8 +241,8 @@ fn drills_test_every_rate_without_a_failure_and_change_no_holder() {
         let expected = if index == 0 { 0..REAL_RATE / 8 } else { REAL_RATE..REAL_RATE * 13 / 10 };
         assert!(expected.contains(&operator.get_counted_sealing_rate()), "{operator:?}");
         assert_eq!(operator.usage, old.usage);
-        // Each of the five copies leaves a rounding error.
-        assert!(operator.queue_position.abs_diff(old.queue_position) <= 5);
+        // Each of the seven copies leaves a rounding error.
+        assert!(operator.queue_position.abs_diff(old.queue_position) <= 7);
     }
     assert_eq!(list_all_holders(network.state()), list_all_holders(&before));
     let limit_percent =
