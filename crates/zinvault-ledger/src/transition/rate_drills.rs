@@ -123,7 +123,8 @@ impl Transition<'_> {
         if candidate.is_unreliable || candidate.must_resume || self.state.get_repair_bytes(&operator.id) > 0 {
             return None;
         }
-        let mut random = RandomStream::new("rate-drill", &(self.state.network_id(), self.state.tick(), operator.id));
+        // Nobody knows the challenge in advance, so the operator cannot seal the copies beforehand.
+        let mut random = RandomStream::new("rate-drill", &(self.state.latest_challenge(), operator.id));
         let (mut volume_ids, mut free_bytes) =
             (Vec::new(), candidate.count_usable_bytes(SpaceUse::Growth, self.parameters));
         let target_bytes = multiply_divide(operator.profile.sealing_rate, TARGET_DURATION_MS, 1_000);
