@@ -254,7 +254,7 @@ impl Window {
     }
 
     /// Returns whether the flow's backlog is so long that its files go to the bulk volumes, away from the filings.
-    pub(crate) fn is_migrating(&self, account_id: AccountId, flow_id: FlowId) -> bool {
+    pub fn is_migrating(&self, account_id: AccountId, flow_id: FlowId) -> bool {
         let flow = self.flows.get(&(account_id, flow_id));
         let volume_count = self.active_volume_count.clamp(MIN_ACTIVE_VOLUMES, MAX_COUNTED_VOLUMES) as u64;
         let max_bytes = volume_count.saturating_mul(MIGRATION_BYTES_PER_VOLUME);

@@ -121,6 +121,11 @@ impl UploadRequest {
 }
 
 impl Client {
+    /// Returns whether the flow's backlog is so long that its small files go to the bulk volumes.
+    pub fn is_migrating(&self, account_id: zinvault_ledger::ids::AccountId, flow_id: FlowId) -> bool {
+        self.sender.lock_context().window.is_migrating(account_id, flow_id)
+    }
+
     /// Estimates how long a small file waits for the sealers, from the acknowledgements of the last moments.
     pub fn estimate_sealing_wait(&self) -> Option<Duration> {
         let context = self.sender.lock_context();

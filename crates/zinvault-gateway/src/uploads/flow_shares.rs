@@ -3,6 +3,7 @@
 //! A volume is sealed in order, so an accepted filing delays all later ones. The holders' sealing wait shows an
 //! overload, but arrives too late to regulate it. The pending uploads are therefore kept to those that the recent rate
 //! of receipts finishes in a little more than the normal time, and each flow gets an equal share of that rate.
+//! Migrations use other volumes, and are left out.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -16,13 +17,13 @@ const USAGE_PERIOD: Duration = Duration::from_secs(20);
 const RECEIPT_PERIOD: Duration = Duration::from_secs(6);
 /// An overload starts at the first sealing wait, and continues at the second.
 const START_WAIT: Duration = Duration::from_millis(400);
-const CONTINUATION_WAIT: Duration = Duration::from_millis(150);
+const CONTINUATION_WAIT: Duration = Duration::from_millis(250);
 /// It ends after this time without such a report.
 const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(10);
 /// The share is the mean usage when the pending uploads need this multiple of the normal time to a receipt.
 const TARGET_LATENCY_FACTOR: f64 = 1.8;
-/// The share is inversely proportional to this power of the pending uploads.
-const SHARE_EXPONENT: i32 = 4;
+/// Up to this fraction of those uploads no flow is refused. The share is inversely proportional to the excess.
+const UNLIMITED_FRACTION: f64 = 0.8;
 /// The factor by which a receipt moves the estimate of the median latency toward its own.
 const MEDIAN_STEP_FACTOR: f64 = 1.03;
 /// The normal latency until a receipt has shown it.
@@ -35,15 +36,14 @@ const MIN_USAGE: f64 = 0.1;
 const MIN_FLOW_COUNT: usize = 8;
 /// A gateway with fewer pending uploads adds little to an overload.
 const MIN_PENDING_COUNT: u64 = 32;
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What the gateway knows of the network's load when an upload arrives.
 #[derive(Clone, Copy)]
-pub(crate) struct LoadSample {
+pub(super) struct LoadSample {
     /// See [`zinvault_client::Client::estimate_sealing_wait`].
     pub sealing_wait: Option<Duration>,
-    /// The uploads of all flows that have no result yet.
+    /// The uploads of all flows but migrations that have no result yet.
     pub pending_count: u64,
 }
 
@@ -75,12 +75,14 @@ impl FlowShares {
         }
         let target_latency = self.normal_latency.unwrap_or(DEFAULT_LATENCY).mul_f64(TARGET_LATENCY_FACTOR);
         let target_count = self.estimate_receipt_rate() * target_latency.as_secs_f64();
-        let share_factor =
-            (target_count.max(MIN_PENDING_COUNT as f64) / load.pending_count as f64).powi(SHARE_EXPONENT);
+        let pending_fraction = load.pending_count as f64 / target_count.max(MIN_PENDING_COUNT as f64);
+        let excess_fraction = Some(pending_fraction - UNLIMITED_FRACTION).filter(|excess| *excess > 0.0)?;
+        let share_factor = (1.0 - UNLIMITED_FRACTION) / excess_fraction;
         let mean_usage = self.total_usage.get_count(USAGE_PERIOD) / self.usages.len() as f64;
         let (usage, share) =
             (self.usages.get(&flow)?.get_count(USAGE_PERIOD), MIN_SHARE.max(mean_usage * share_factor));
-        (usage > share).then(|| USAGE_PERIOD.mul_f64((usage / share).ln()).min(MAX_RETRY_DELAY))
+        // After the target latency, the uploads that make the share so small have ended.
+        (usage > share).then(|| USAGE_PERIOD.mul_f64((usage / share).ln()).min(target_latency))
     }
 
     /// Counts an accepted upload of `flow`.
@@ -194,13 +196,26 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn dominant_flow_is_not_refused_while_receipts_take_the_normal_time() {
+        let (mut shares, busy_flow) = (FlowShares::default(), (AccountId::ZERO, 0));
+        let pending_count = (CAPACITY_PER_S * UNLOADED_LATENCY.as_secs_f64()) as u64;
+        for step in 0..2_000 {
+            tokio::time::advance(STEP).await;
+            let load = LoadSample { sealing_wait: (step > 1_000).then_some(START_WAIT), pending_count };
+            assert_eq!(shares.find_delay(busy_flow, load), None);
+            shares.add_upload(if step % 10 == 0 { (AccountId::ZERO, step) } else { busy_flow });
+            shares.add_receipt(UNLOADED_LATENCY);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn only_a_busy_flow_among_many_is_refused_and_only_during_an_overload() {
         let (mut shares, busy_flow) = (FlowShares::default(), (AccountId::ZERO, 0));
         let overload = LoadSample { sealing_wait: Some(START_WAIT), pending_count: 1_000 };
         (0..4).for_each(|_| shares.add_upload(busy_flow));
         assert_eq!(shares.find_delay(busy_flow, overload), None);
         (1..50).for_each(|flow_id| shares.add_upload((AccountId::ZERO, flow_id)));
-        assert_eq!(shares.find_delay(busy_flow, overload), Some(MAX_RETRY_DELAY));
+        assert_eq!(shares.find_delay(busy_flow, overload), Some(DEFAULT_LATENCY.mul_f64(TARGET_LATENCY_FACTOR)));
         assert_eq!(shares.find_delay((AccountId::ZERO, 50), overload), None);
         assert_eq!(shares.find_delay(busy_flow, LoadSample { pending_count: MIN_PENDING_COUNT - 1, ..overload }), None);
         for is_refused in [true, false] {

@@ -30,14 +30,13 @@ use zinvault_ledger::ids::{AccountId, FileId};
 use bundle::BundleReceipts;
 pub(crate) use bundle::ReceivedBundle;
 use charge::Charge;
-use flow_shares::LoadSample;
 pub(crate) use listing::{Commitment, Listing, ListingReceiver, build_write};
 use names::{ListedNames, PendingName, PendingNames};
 pub(crate) use names::{NameId, build_concurrent_write_error, build_name_taken_error};
 use registry::Registry;
 pub(crate) use registry::Upload;
 pub(crate) use send_queue::compute_flow_id;
-use send_queue::{QueueSlot, SendQueue};
+use send_queue::{PendingFiling, QueueSlot, SendQueue};
 use spooled_request::SpooledRequest;
 
 use crate::accounts::Accounts;
@@ -55,6 +54,7 @@ pub(crate) struct Admission {
     pub spool_bytes: Reservation,
     pending_slot: Reservation,
     unsent_slot: QueueSlot,
+    filing: Option<PendingFiling>,
     stage_timer: StageTimer,
     early_lookup: Option<EarlyLookup>,
     /// When the whole body had arrived. Unknown for the spool record of an earlier release.
@@ -159,6 +159,7 @@ impl Uploads {
                 let mut admission = Admission {
                     spool_bytes: uploads.spool_quota.force_reserve(account_id, record.digest.size),
                     pending_slot: uploads.pending_quota.force_reserve(account_id, 1),
+                    filing: None,
                     unsent_slot: uploads.send_queue.force_reserve(account_id),
                     stage_timer: StageTimer::start(),
                     early_lookup: None,
@@ -267,12 +268,12 @@ impl Uploads {
     /// Reserves room for an upload of `size` bytes, before any of them is read.
     pub fn admit_upload(&self, account_id: AccountId, flow_id: FlowId, size: u64) -> Result<Admission, WireError> {
         self.send_queue.record_finalized_height(self.client.get_finalized_height());
-        let (sealing_wait, pending_count) = (self.client.estimate_sealing_wait(), self.pending_quota.get_usage());
-        self.send_queue.check_share(account_id, flow_id, LoadSample { sealing_wait, pending_count })?;
+        let admit_filing = || self.send_queue.admit_filing((account_id, flow_id), self.client.estimate_sealing_wait());
         Ok(Admission {
             unsent_slot: self.send_queue.try_reserve(account_id, flow_id)?,
             pending_slot: self.pending_quota.try_reserve(account_id, 1)?,
             spool_bytes: self.spool_quota.try_reserve(account_id, size)?,
+            filing: (!self.client.is_migrating(account_id, flow_id)).then(admit_filing).transpose()?,
             stage_timer: StageTimer::start(),
             early_lookup: None,
             accepted_at_ms: None,
@@ -391,13 +392,14 @@ impl Uploads {
                 (upload, Some(request))
             }
         };
-        let Admission { pending_slot, spool_bytes, .. } = admission;
+        let Admission { pending_slot, spool_bytes, filing, .. } = admission;
         let _pending_name = (request.is_none() && listing.has_path()).then(|| upload.pending_names.subscribe());
         let task = UploadTask {
             upload: upload.clone(),
             _pending_name,
             request,
             is_cached,
+            filing,
             listing,
             name,
             record,
@@ -421,8 +423,8 @@ impl Uploads {
                     upload.await
                 }
             };
-            let result =
-                result.inspect(|_| self.send_queue.record_receipt(start_time.elapsed())).map_err(WireError::from);
+            let result = result.map_err(WireError::from);
+            task.filing.take().filter(|_| result.is_ok()).into_iter().for_each(PendingFiling::mark_saved);
             let charge = task.listing.take_charge(&self.client, result.as_ref().ok(), Some(request));
             match &result {
                 Ok(receipt) => {
@@ -503,6 +505,7 @@ struct UploadTask {
     /// `None` if another task sends the same bytes.
     request: Option<UploadRequest>,
     is_cached: bool,
+    filing: Option<PendingFiling>,
     listing: Listing,
     name: Option<PendingName>,
     /// See [`Upload::pending_names`].

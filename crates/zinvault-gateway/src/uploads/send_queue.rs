@@ -6,6 +6,7 @@
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -122,6 +123,8 @@ pub(crate) struct SendQueue {
     max_wait: Duration,
     flows: Mutex<Flows>,
     shares: Mutex<FlowShares>,
+    /// Counts the live [`PendingFiling`] values.
+    filing_count: AtomicU64,
     buffer_quota: Arc<Quota>,
 }
 
@@ -137,6 +140,25 @@ pub(crate) struct QueueSlot {
     _reservation: Reservation,
 }
 
+/// An upload that counts toward the load on the ordinary volumes until it is dropped.
+pub(crate) struct PendingFiling {
+    queue: Arc<SendQueue>,
+    start_time: Instant,
+}
+
+impl PendingFiling {
+    /// Notes that the upload has got its receipt.
+    pub fn mark_saved(self) {
+        self.queue.shares.lock().add_receipt(self.start_time.elapsed());
+    }
+}
+
+impl Drop for PendingFiling {
+    fn drop(&mut self) {
+        self.queue.filing_count.fetch_sub(1, Ordering::Relaxed);
+    }
+}
+
 impl SendQueue {
     pub fn new(limits: &GatewayLimits) -> Arc<Self> {
         let quota = Quota::new("send queue slots", limits.max_unsent_uploads as u64);
@@ -145,21 +167,27 @@ impl SendQueue {
             max_wait: Duration::from_millis(limits.max_send_wait_ms),
             flows: Mutex::default(),
             shares: Mutex::default(),
+            filing_count: AtomicU64::new(0),
             buffer_quota: Quota::new("buffered bytes", MAX_BUFFER_BYTES),
         })
     }
 
-    /// Refuses an upload of a flow that has had its share of overloaded sealers, unless the network is paused.
-    pub fn check_share(&self, account_id: AccountId, flow_id: FlowId, load: LoadSample) -> Result<(), WireError> {
-        let delay = self.shares.lock().find_delay((account_id, flow_id), load);
-        let Some(delay) = delay.filter(|_| self.flows.lock().has_recent_block()) else { return Ok(()) };
-        let message = "the network's sealers are overloaded, and this program and directory have had their share";
-        Err(WireError::new_busy(RetryScope::Account, delay.as_millis() as u64, message))
-    }
-
-    /// Notes that an upload has got its receipt after `latency`.
-    pub fn record_receipt(&self, latency: Duration) {
-        self.shares.lock().add_receipt(latency);
+    /// Counts an upload that is no migration's, unless its flow has had its share of overloaded sealers.
+    pub fn admit_filing(
+        self: &Arc<Self>,
+        flow: (AccountId, FlowId),
+        sealing_wait: Option<Duration>,
+    ) -> Result<PendingFiling, WireError> {
+        let has_recent_block = self.flows.lock().has_recent_block();
+        let mut shares = self.shares.lock();
+        let load = LoadSample { sealing_wait, pending_count: self.filing_count.load(Ordering::Relaxed) };
+        if let Some(delay) = shares.find_delay(flow, load).filter(|_| has_recent_block) {
+            let message = "the network's sealers are overloaded, and this program and directory have had their share";
+            return Err(WireError::new_busy(RetryScope::Account, delay.as_millis() as u64, message));
+        }
+        shares.add_upload(flow);
+        self.filing_count.fetch_add(1, Ordering::Relaxed);
+        Ok(PendingFiling { queue: self.clone(), start_time: Instant::now() })
     }
 
     /// Adds an upload, or refuses it with the time after which its flow has room.
@@ -189,7 +217,6 @@ impl SendQueue {
         let share_id =
             if is_light_beside_backlog { AccountId(hash_value("light-flows", &account_id).0) } else { account_id };
         let mut slot = self.add_slot(account_id, flow_id, self.quota.try_reserve(share_id, 1)?);
-        self.shares.lock().add_upload((account_id, flow_id));
         if wait_s > Some(background_wait_s) {
             slot.flow_id = BACKGROUND_FLOW_ID;
         }
