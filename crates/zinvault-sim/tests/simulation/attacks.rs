@@ -3,10 +3,11 @@
 use zinvault_sim::adversaries::HolderStrategy;
 use zinvault_sim::report::{Property, Report};
 use zinvault_sim::scenarios::{Condition, Scenario, ScenarioOptions};
-use zinvault_sim::sweep::run_seeds;
+
+use crate::run_seeds;
 
 fn run_on_ten_nodes(scenario: Scenario, seed_count: u64, options: ScenarioOptions) -> Report {
-    run_seeds(scenario, 0..seed_count, &ScenarioOptions { nodes: Some(10), blocks: Some(40), ..options }, |_| ())
+    run_seeds(scenario, 0..seed_count, &ScenarioOptions { nodes: Some(10), blocks: Some(40), ..options })
 }
 
 fn run_baseline(scenario: Scenario) -> Report {
@@ -32,7 +33,7 @@ fn grinding_gains_no_weight_and_stops_no_receipt() {
 fn grinding_fifth_of_the_weight_wins_under_a_quarter_of_the_blocks() {
     let (nodes, blocks, max_delay_ms, uploads_per_minute) = (Some(10), Some(12), Some(200), Some(100));
     let options = ScenarioOptions { nodes, blocks, max_delay_ms, uploads_per_minute, ..ScenarioOptions::default() };
-    let report = run_seeds(Scenario::Grinding, 0..4, &options, |_| ());
+    let report = run_seeds(Scenario::Grinding, 0..4, &options);
     let share = report.extra_figures["mean_attacker_block_share"];
     assert!(share < 0.25, "known issue: grinding wins more than its share of the blocks: {share}");
 }
@@ -44,7 +45,7 @@ fn block_share_of_a_fifth_stays_within_the_limits_of_junk_and_grinding() {
     let (nodes, blocks, max_delay_ms, uploads_per_minute) = (Some(10), Some(120), Some(200), Some(100));
     let options = ScenarioOptions { nodes, blocks, max_delay_ms, uploads_per_minute, ..ScenarioOptions::default() };
     for (scenario, expected_shares) in [(Scenario::JunkMining, 0.18..=0.22), (Scenario::Grinding, 0.25..=0.35)] {
-        let report = run_seeds(scenario, 0..8, &options, |_| ());
+        let report = run_seeds(scenario, 0..8, &options);
         let share = report.extra_figures["mean_attacker_block_share"];
         assert!(report.violations == 0 && expected_shares.contains(&share), "{report:#?}");
     }
@@ -65,7 +66,7 @@ fn double_signing_under_a_half_halts_nodes_before_they_disagree() {
     // Five of eleven can certify with either half of the others, and on these links no detour warns a half in time.
     let (nodes, blocks, attacker_weight) = (Some(11), Some(40), Some(0.49));
     let options = ScenarioOptions { nodes, blocks, attacker_weight, min_delay_ms: 2_000, ..ScenarioOptions::default() };
-    let report = run_seeds(Scenario::DoubleSigning, 0..4, &options, |_| ());
+    let report = run_seeds(Scenario::DoubleSigning, 0..4, &options);
     assert!(report.violations == 0 && report.extra_figures["halted_nodes"] > 0.0, "{report:#?}");
 }
 
@@ -89,7 +90,7 @@ fn omitted_chunks_reach_a_receipt_only_without_the_attesters_checks() {
             skip_attestation_checks,
             ..ScenarioOptions::default()
         };
-        run_seeds(Scenario::DishonestHolders, 0..1, &options, |_| ())
+        run_seeds(Scenario::DishonestHolders, 0..1, &options)
     };
     for version in zinvault_ledger::version::MIN_LIVE_VERSION..=zinvault_ledger::version::PROTOCOL_VERSION {
         let report = run_version(version, false);
@@ -103,7 +104,7 @@ fn omitted_chunks_reach_a_receipt_only_without_the_attesters_checks() {
 fn made_up_presealed_roots_shorten_no_confirmation() {
     let (strategies, blocks) = (vec![HolderStrategy::FakePreseals], Some(6));
     let options = ScenarioOptions { nodes: Some(10), blocks, strategies, ..ScenarioOptions::default() };
-    let report = run_seeds(Scenario::DishonestHolders, 0..1, &options, |_| ());
+    let report = run_seeds(Scenario::DishonestHolders, 0..1, &options);
     assert!(report.violations == 0 && report.extra_figures["mean_blocks_to_seal"] > 0.0, "{report:#?}");
 }
 
@@ -127,7 +128,7 @@ fn small_identities_get_copies_but_no_more_weight_than_capacity() {
 #[test]
 fn old_keys_deceive_only_a_joining_node_without_a_checkpoint() {
     let options = ScenarioOptions { blocks: Some(80), ..ScenarioOptions::default() };
-    let report = run_seeds(Scenario::OldKeys, 0..2, &options, |_| ());
+    let report = run_seeds(Scenario::OldKeys, 0..2, &options);
     assert!(report.violations == 0 && report.extra_figures["fork_height_without_checkpoint"] > 0.0, "{report:#?}");
 }
 
@@ -143,6 +144,6 @@ fn plain_epow_yields_to_junk_erases_buried_blocks_and_strands_the_last_uploads()
 fn distant_tenth_of_the_weight_wins_its_share_of_the_blocks() {
     let (nodes, blocks, uploads_per_minute, condition) = (Some(30), Some(4), Some(100), Condition::Distant);
     let options = ScenarioOptions { nodes, blocks, uploads_per_minute, condition, ..ScenarioOptions::default() };
-    let share = run_seeds(Scenario::Latency, 0..2, &options, |_| ()).extra_figures["mean_attacker_block_share"];
+    let share = run_seeds(Scenario::Latency, 0..2, &options).extra_figures["mean_attacker_block_share"];
     assert!(share > 0.08, "known issue: distant operators win less than their share of the blocks: {share}");
 }

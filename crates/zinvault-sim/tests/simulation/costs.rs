@@ -6,6 +6,8 @@ use zinvault_sim::config::{Detail, WorldConfig};
 use zinvault_sim::report::Report;
 use zinvault_sim::simulation::Simulation;
 
+use crate::run_in_parallel;
+
 /// Lets the pace of blocks settle.
 const WARM_UP_MS: u64 = 120_000;
 
@@ -38,8 +40,9 @@ fn a_narrow_link_or_a_slow_processor_delays_receipts() {
 
 #[test]
 fn bulk_delivery_changes_neither_receipt_times_nor_traffic_by_much() {
-    let [exact, bulk] = [Detail::Exact, Detail::Bulk]
-        .map(|detail| run_load(WorldConfig { detail, ..build_ordinary_network(30) }, 100_000));
+    let [exact, bulk] = run_in_parallel([Detail::Exact, Detail::Bulk], |detail| {
+        run_load(WorldConfig { detail, ..build_ordinary_network(30) }, 100_000)
+    });
     let traffic_ratio = bulk.extra_figures["node_received_mbit_s"] / exact.extra_figures["node_received_mbit_s"];
     let is_close = (bulk.receipt_p50_s - exact.receipt_p50_s).abs() < 0.6 && (0.8..1.25).contains(&traffic_ratio);
     assert!(is_close, "{exact:#?} {bulk:#?}");

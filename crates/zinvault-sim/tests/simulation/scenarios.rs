@@ -4,14 +4,15 @@ use std::ops::Range;
 
 use zinvault_sim::report::Report;
 use zinvault_sim::scenarios::{Condition, Scenario, ScenarioOptions};
-use zinvault_sim::sweep::run_seeds;
+
+use crate::{run_in_parallel, run_seeds};
 
 fn run_seed(scenario: Scenario, seed: u64, options: &ScenarioOptions) -> Report {
     scenario.run(seed, options).into()
 }
 
 fn assert_seeds_pass(scenario: Scenario, seeds: Range<u64>) {
-    let total = run_seeds(scenario, seeds, &ScenarioOptions::default(), |_| ());
+    let total = run_seeds(scenario, seeds, &ScenarioOptions::default());
     assert!(total.violations == 0 && total.receipt_count > 0, "{total:#?}");
 }
 
@@ -40,18 +41,18 @@ fn forged_tickets_win_no_block() {
 #[test]
 fn one_seed_replays_exactly() {
     let run = |seed| run_seed(Scenario::RandomFaults, seed, &ScenarioOptions::default());
-    let report = run(1);
-    assert_eq!(report, run(1));
-    assert_ne!(report.chain_digest, run(2).chain_digest);
+    let [report, replay, other] = run_in_parallel([1, 1, 2], run);
+    assert_eq!(report, replay);
+    assert_ne!(report.chain_digest, other.chain_digest);
 }
 
 fn assert_load_swing_replays(uploads_per_minute: Option<u32>) {
     let options =
         ScenarioOptions { nodes: Some(110), blocks: Some(8), uploads_per_minute, ..ScenarioOptions::default() };
-    let report = run_seed(Scenario::LoadSwing, 0, &options);
+    let [report, replay] = run_in_parallel([0, 0], |seed| run_seed(Scenario::LoadSwing, seed, &options));
     // A direct link takes 1 s on average, and the mesh about 0.2 s.
     assert!(report.violations == 0 && (0.3..0.55).contains(&report.block_interval_mean_s), "{report:#?}");
-    assert_eq!(report, run_seed(Scenario::LoadSwing, 0, &options));
+    assert_eq!(report, replay);
 }
 
 #[test]
@@ -72,10 +73,9 @@ fn pace_follows_the_links_and_not_a_minority() {
         let options = ScenarioOptions { nodes, blocks, uploads_per_minute, condition, ..ScenarioOptions::default() };
         run_seed(Scenario::Latency, 0, &options)
     };
-    let report = run_condition(Condition::LinkChange);
+    let [report, slowed] = run_in_parallel([Condition::LinkChange, Condition::Slowing], run_condition);
     assert!(report.violations == 0 && report.extra_figures["slow_down_s"] > 0.0, "{report:#?}");
-    let report = run_condition(Condition::Slowing);
-    assert!(report.violations == 0 && (1.5..6.0).contains(&report.receipt_max_s), "{report:#?}");
+    assert!(slowed.violations == 0 && (1.5..6.0).contains(&slowed.receipt_max_s), "{slowed:#?}");
 }
 
 #[test]
@@ -91,7 +91,7 @@ fn late_replies_of_45_percent_of_the_weight_hardly_slow_the_blocks() {
         attacker_weight,
         ..Default::default()
     };
-    let report = run_seeds(Scenario::Latency, 0..4, &options, |_| ());
+    let report = run_seeds(Scenario::Latency, 0..4, &options);
     assert!(report.violations == 0 && report.block_interval_mean_s < 0.2, "{report:#?}");
 }
 
@@ -169,7 +169,7 @@ fn mass_failure_is_repaired_in_time_although_two_more_partitions_hit_the_last_re
 fn assert_sabotage_is_repaired(seeds: Range<u64>) {
     let options =
         ScenarioOptions { nodes: Some(20), operators: Some(20), blocks: Some(24), ..ScenarioOptions::default() };
-    let report = run_seeds(Scenario::MassFailureSabotage, seeds, &options, |_| ());
+    let report = run_seeds(Scenario::MassFailureSabotage, seeds, &options);
     let figures = &report.extra_figures;
     assert!(report.violations == 0 && figures["demands"] > 500.0 && figures["refused_volumes"] > 10.0, "{report:#?}");
 }
