@@ -143,7 +143,14 @@ fn plain_epow_yields_to_junk_erases_buried_blocks_and_strands_the_last_uploads()
 #[should_panic(expected = "known issue: distant operators win less than their share of the blocks")]
 fn distant_tenth_of_the_weight_wins_its_share_of_the_blocks() {
     let (nodes, blocks, uploads_per_minute, condition) = (Some(30), Some(4), Some(100), Condition::Distant);
-    let options = ScenarioOptions { nodes, blocks, uploads_per_minute, condition, ..ScenarioOptions::default() };
+    let options = ScenarioOptions {
+        nodes,
+        operators: nodes,
+        blocks,
+        uploads_per_minute,
+        condition,
+        ..ScenarioOptions::default()
+    };
     let share = run_seeds(Scenario::Latency, 0..2, &options).extra_figures["mean_attacker_block_share"];
-    assert!(share > 0.08, "known issue: distant operators win less than their share of the blocks: {share}");
+    assert!(share > 0.09, "known issue: distant operators win less than their share of the blocks: {share}");
 }
