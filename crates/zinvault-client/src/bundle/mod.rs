@@ -115,9 +115,14 @@ impl Bundle {
         Self::from_digests(self.account_id, self.files.clone(), self.paths_hash)
     }
 
+    /// Encodes the lines with which every index of `account_id` starts.
+    pub fn encode_index_start(account_id: AccountId) -> String {
+        format!("{INDEX_HEADER}\naccount {account_id}\n")
+    }
+
     /// Encodes the index.
     pub fn encode_index(&self) -> String {
-        let mut text = format!("{INDEX_HEADER}\naccount {}\npaths {}\n", self.account_id, self.paths_hash);
+        let mut text = format!("{}paths {}\n", Self::encode_index_start(self.account_id), self.paths_hash);
         for FileDigest { file_id, sha256, size } in &self.files {
             let _ = writeln!(text, "{file_id} {sha256} {size}");
         }

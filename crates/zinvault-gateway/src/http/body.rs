@@ -13,7 +13,9 @@ use zinvault_ledger::ids::AccountId;
 
 use super::Services;
 use super::encryption::encrypt_body;
+use super::index_filter::IndexFilter;
 use crate::admission::{Quota, Reservation};
+use crate::authorization::Grant;
 use crate::spool::SpoolWriter;
 use crate::uploads::{ReceivedBody, ReceivedUpload, run_blocking};
 
@@ -75,12 +77,14 @@ impl<'a, 'b> PartReader<'a, 'b> {
 /// Reserves all that an upload occupies, and then reads its body. With `is_private`, the result has its ciphertext.
 pub(super) async fn receive_upload(
     services: &Services,
-    account_id: AccountId,
+    grant: &Grant,
     flow_id: FlowId,
     chunks: &mut BodyChunks<'_>,
     declared_size: Option<u64>,
     is_private: bool,
 ) -> Result<ReceivedUpload, WireError> {
+    let (account_id, mut filter) = (grant.key.id, IndexFilter::new(grant));
+    let chunks = &mut chunks.and_then(move |chunk| std::future::ready(filter.check_bytes(&chunk).map(|()| chunk)));
     // The spool's usage is public, so it never counts a plaintext's exact size.
     let to_stored_size = if is_private { compute_stored_size } else { std::convert::identity };
     services.uploads.check_file_size(to_stored_size(declared_size.unwrap_or(0)))?;

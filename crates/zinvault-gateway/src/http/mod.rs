@@ -8,6 +8,7 @@ mod decryption;
 mod encryption;
 mod extract;
 mod forwarded_prefix;
+mod index_filter;
 mod monitoring;
 mod observation;
 mod privacy;

@@ -150,7 +150,7 @@ async fn accept_upload(
     let transfer_start = Instant::now();
     let flow_id = compute_flow_id(headers, path);
     let received =
-        receive_upload(services, account_id, flow_id, &mut body.map_err(convert_body_error), declared_size, is_private)
+        receive_upload(services, &grant, flow_id, &mut body.map_err(convert_body_error), declared_size, is_private)
             .await?;
     write.set_plaintext(received.plaintext.as_ref());
     if unexpected_id.is_some_and(|file_id| file_id != received.digest.file_id) {

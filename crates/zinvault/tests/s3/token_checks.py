@@ -98,6 +98,15 @@ def check_token_stays_in_its_prefix(fixture: Fixture) -> None:
     for path in ["/v1/files", "/v1/files?name=prefixes/anna2/b", "/v1/files?name=prefixes/anna"]:
         assert token.run_curl(path, "-d", "refused")[0] == 403
 
+    # The receipt of a bundle's index would prove paths outside the prefix.
+    index = f"zinvault-bundle 1\naccount {fixture.cluster['clients'][0]['account_id']}\npaths"
+    assert token.run_curl("/v1/files?name=prefixes/anna/index", "--data-binary", index)[0] == 403
+    assert token.run_curl("/v1/bundles?name=prefixes/anna", "-F", f"file={index};filename=index")[0] == 403
+    with expect_error("AccessDenied"):
+        client.put_object(**inside, Body=index)
+    with expect_error("AccessDenied"):
+        client.complete_multipart_upload(**upload, **upload_parts(client, upload, [index.encode()]))
+
     assert token.run_curl(f"/v1/files/{outside_id}/withhold?reason=17", "-XPOST")[0] == 403
     assert token.run_curl(f"/v1/files/{inside_id}/withhold", "-XPOST")[0] == 400
     status, order = token.run_curl(f"/v1/files/{inside_id}/withhold?reason=17", "-XPOST")

@@ -16,6 +16,7 @@ use crate::authorization::Grant;
 use crate::http::Services;
 use crate::http::body::{BUFFER_LENGTH, PartReader};
 use crate::http::encryption::append_ciphertext;
+use crate::http::index_filter::IndexFilter;
 use crate::http::privacy::check_privacy_headers;
 use crate::http::upload::get_content_type;
 use crate::spool::SpoolWriter;
@@ -58,15 +59,18 @@ impl BundleRequest<'_> {
 async fn receive_part(
     reader: &mut MultipartReader<'_, '_>,
     head: &PartHead,
+    grant: &Grant,
     mut writer: Box<SpoolWriter>,
     mut reserve_size: impl FnMut(u64) -> Result<(), WireError>,
 ) -> Result<(FileDigest, Box<SpoolWriter>), WireError> {
     let (mut scanner, mut checks) = (SecretScanner::default(), DigestChecks::from_headers(&head.headers)?);
     let (mut next_chunk, mut size) = (reader.read_chunk().await?, 0);
+    let mut filter = IndexFilter::new(grant);
     reserve_size(0)?;
     while let Some(chunk) = next_chunk {
         size += chunk.len() as u64;
         reserve_size(size)?;
+        filter.check_bytes(&chunk)?;
         checks.hash_bytes(&chunk);
         scanner.scan_bytes(&chunk);
         scanner.check_no_secret()?;
@@ -106,10 +110,10 @@ pub(super) async fn receive_bundle(
         };
         let receive_file = async {
             if !is_private {
-                return receive_part(&mut reader, &head, writer, reserve_size).await;
+                return receive_part(&mut reader, &head, request.grant, writer, reserve_size).await;
             }
             let (digest, plaintext_writer) =
-                receive_part(&mut reader, &head, create_writer().await?, reserve_size).await?;
+                receive_part(&mut reader, &head, request.grant, create_writer().await?, reserve_size).await?;
             attributes.set_plaintext(Some(&digest));
             let mut writer =
                 append_ciphertext(uploads.get_catalog(&account_id), digest, plaintext_writer, writer).await?;

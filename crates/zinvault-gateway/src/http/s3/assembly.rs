@@ -17,6 +17,7 @@ use super::checksums::{CHECKSUM_TYPE_HEADER, Hasher, compare_digest, find_algori
 use super::object::get_header;
 use super::part_store::{OpenUpload, StoredPart, UploadDescription};
 use super::to_s3_error;
+use crate::authorization::Grant;
 use crate::http::Services;
 use crate::http::body::receive_upload;
 use crate::uploads::{ReceivedUpload, to_disk_error};
@@ -93,6 +94,7 @@ fn verify_parts(
 /// Returns the file that consists of `stated_parts`, and its checksum headers.
 pub(super) async fn assemble_parts(
     services: &Services,
+    grant: &Grant,
     upload: Arc<OpenUpload>,
     stated_parts: Vec<CompletedPart>,
     headers: HeaderMap,
@@ -118,7 +120,6 @@ pub(super) async fn assemble_parts(
     if get_header(&headers, "x-amz-mp-object-size").is_some_and(|stated_size| stated_size.parse() != Ok(size)) {
         return Err(s3_error!(InvalidRequest, "x-amz-mp-object-size differs from the parts' {size} bytes"));
     }
-    let account_id = upload.description.account_id;
     let flow_id = crate::uploads::compute_flow_id(&headers, format!("{}/", upload.description.bucket).as_bytes());
     let part_paths: Vec<_> = parts.iter().map(|(_, part)| part.path.clone()).collect();
     let checksums = zinvault_client::run_blocking(move || verify_parts(&upload.description, &parts, &headers)).await?;
@@ -129,6 +130,6 @@ pub(super) async fn assemble_parts(
         .map_err(to_disk_error)
         .fuse()
         .boxed();
-    let received = receive_upload(services, account_id, flow_id, &mut chunks, Some(size), is_private).await;
+    let received = receive_upload(services, grant, flow_id, &mut chunks, Some(size), is_private).await;
     Ok((received.map_err(to_s3_error)?, checksums))
 }

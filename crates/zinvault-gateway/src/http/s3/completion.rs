@@ -165,7 +165,8 @@ impl Session<'_> {
         let write = self.begin_write(path, &headers, reserved).await?;
         let parts = get_stated_parts(input);
         let (received, checksums) =
-            assemble_parts(&self.backend.services, upload.clone(), parts.to_vec(), headers, is_private).await?;
+            assemble_parts(&self.backend.services, &self.grant, upload.clone(), parts.to_vec(), headers, is_private)
+                .await?;
         let _ = completion.file_id.set(received.digest.file_id);
         attributes.headers.extend(checksums);
         attributes.headers.insert(ETAG_HEADER.into(), compute_etag(parts).unwrap_or_default());

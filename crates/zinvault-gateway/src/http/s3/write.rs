@@ -156,8 +156,7 @@ impl<'a> Session<'a> {
         // It shares the connection's read buffer, which a waiting request should not keep alive.
         drop(request);
         let (services, size) = (&self.backend.services, Some(body.size));
-        let received =
-            receive_upload(services, self.account_id(), flow_id, &mut body.read_chunks(), size, is_private).await;
+        let received = receive_upload(services, &self.grant, flow_id, &mut body.read_chunks(), size, is_private).await;
         let (received, digests) = (received.map_err(to_s3_error)?, body.verify_body()?);
         attributes.headers.extend(digests.checksum.clone().into_iter().chain([(ETAG_HEADER.into(), digests.md5)]));
         // The session has the last known state, which may be from long before the bucket's deletion.
