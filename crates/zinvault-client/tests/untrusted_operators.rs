@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt};
 use mock_network::{Behavior, HOLDERS, MockNetwork, OPERATOR_COUNT};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
@@ -135,7 +135,8 @@ async fn uploads_end_with_one_charge_whatever_one_holder_does() {
         DropsUploads,
         RefusesUploads,
     ];
-    futures::future::join_all(behaviors.map(check_behavior)).await;
+    // All networks share this thread, so an upload's timeout covers the CPU time of all that run beside it.
+    futures::stream::iter(behaviors).for_each_concurrent(2, check_behavior).await;
 }
 
 #[tokio::test]
