@@ -86,6 +86,7 @@ pub struct Block {
     pub height: u64,
     pub hash: String,
     pub parent_hash: Option<String>,
+    pub protocol_version: Option<u32>,
     pub depth: u64,
     pub finalized: bool,
     pub pruned: bool,

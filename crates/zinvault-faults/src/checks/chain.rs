@@ -39,12 +39,14 @@ pub fn check_agreement(history: &History) -> Vec<String> {
     violations
 }
 
-/// Each buried block's ticket is of a file paid in an earlier block; an upload ticket's file is paid in the parent.
+/// Each buried block's ticket is of a file paid in an earlier block; an upload ticket's file is paid in the grandparent,
+/// or before protocol version 5 in the parent.
 pub fn check_useful_work(history: &History) -> Vec<String> {
     let mut violations = Vec::new();
     for (&height, block) in history.buried_blocks.range(1..) {
         let is_paid = block.ticket.as_ref().is_some_and(|ticket| {
-            let heights = if ticket.kind == "upload" { height - 1..height } else { 0..height };
+            let deal_height = height.saturating_sub(if block.protocol_version >= Some(5) { 2 } else { 1 });
+            let heights = if ticket.kind == "upload" { deal_height..deal_height + 1 } else { 0..height };
             let mut records = history.buried_blocks.range(heights).rev().flat_map(|(_, block)| &block.records);
             records.any(|record| match record {
                 Record::Deal { file_id, price, .. } | Record::CatalogEntry { file_id, price, .. } => {
