@@ -117,11 +117,24 @@ fn nothing_is_saved_while_the_only_other_standby_is_late_too() {
 }
 
 #[test]
-fn bulk_volume_waits_for_the_whole_timeout() {
-    let mut fixture = Fixture::start(7, 5, true);
-    fixture.chain.non_sealer_ids.insert(fixture.standby_ids[0]);
-    assert!(fixture.save_file().0 > 3);
-    assert_eq!(fixture.get_standby(0).status, StandbyStatus::Lapsed);
+fn bulk_volume_waits_for_the_whole_timeout_and_replaces_a_standby_that_is_late_a_third_time() {
+    // For each delay, whether the standby then sends its record, and whether it is expected to stay.
+    for delays in [&[(false, false)][..], &[(true, true), (true, true), (true, false)]] {
+        let mut fixture = Fixture::start(7, 5, true);
+        let (volume_id, late_id) = (fixture.volume_id, fixture.standby_ids[0]);
+        for &(is_returning, is_kept) in delays {
+            fixture.chain.offline_ids.insert(late_id);
+            assert!(fixture.save_file().0 > 3);
+            assert_eq!(fixture.get_standby(0).status, StandbyStatus::Lapsed);
+            fixture.chain.offline_ids.retain(|_| !is_returning);
+            let chain = &mut fixture.chain;
+            chain.run_until(|state| state.get_volume(volume_id).unwrap().list_protecting_standbys().count() == 2);
+            assert_eq!(
+                get_volume(chain, volume_id).list_current_standbys().any(|it| it.operator_id == late_id),
+                is_kept
+            );
+        }
+    }
 }
 
 #[test]
