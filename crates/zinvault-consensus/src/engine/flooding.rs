@@ -24,6 +24,8 @@ const EXCHANGE_INTERVALS_MS: (u64, u64) = (10, 20);
 const MAX_FLOODED_BATCH_LENGTH: usize = 48 << 10;
 /// The most bytes of other batches that accompany a block. The receiver pulls the rest.
 const MAX_ATTACHED_BYTES: usize = 96 << 10;
+/// A seal batch accompanies its block if it has waited for this many witness timeouts.
+const OLD_BATCH_TIMEOUT_COUNT: u64 = 6;
 /// A node whose inputs wait this long leaves the votes of others to the grid.
 const MAX_VOTE_QUEUE_DELAY_MS: u64 = 100;
 /// With a shorter vote step, the pause between rounds sets their rate, and the blocks take longer than their finality.
@@ -232,9 +234,18 @@ impl<B: Backend> Engine<B> {
         let recent_since_ms = self.now_ms.saturating_sub(self.get_pace().witness_timeout_ms);
         let may_be_missing = |batch: &&VerifiedBatch| {
             self.pool.find_batch(&batch.hash()).is_none()
+                || self.is_old_seal_batch(batch)
                 || (!is_flooded(batch) && self.pool.has_arrived_since(batch, recent_since_ms))
         };
         take_batches(batches.iter().filter(may_be_missing), MAX_ATTACHED_BYTES)
+    }
+
+    /// Returns whether `batch` has waited far longer than seal batches do. It is then probably from one side of a
+    /// partition, and applies only now that its volume has deals again. See `journal/partition-recovery.md`.
+    pub(super) fn is_old_seal_batch(&self, batch: &VerifiedBatch) -> bool {
+        let age_ms = OLD_BATCH_TIMEOUT_COUNT * self.get_pace().witness_timeout_ms;
+        matches!(batch.batch(), Batch::Seals(_))
+            && !self.pool.has_arrived_since(batch, self.now_ms.saturating_sub(age_ms))
     }
 
     /// Sends the linked observers the lock quorum that has just made a block final.

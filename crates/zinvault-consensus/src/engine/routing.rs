@@ -158,8 +158,9 @@ impl<B: Backend> Engine<B> {
                 &self.list_witness_indices(&routes.voters, height, self.get_first_present_rank(), DIRECT_RANK_COUNT)[..]
         {
             let recent_since_ms = self.now_ms.saturating_sub(self.get_link_timeout_ms());
-            let is_recent = |batch: &&_| self.pool.has_arrived_since(batch, recent_since_ms);
-            let batches = take_message_batches(body.batches.iter().rev().filter(is_recent));
+            let may_be_missing =
+                |batch: &&_| self.pool.has_arrived_since(batch, recent_since_ms) || self.is_old_seal_batch(batch);
+            let batches = take_message_batches(body.batches.iter().rev().filter(may_be_missing));
             self.send_to_voters(&routes.voters, self.list_first_hops(&routes, *first), &build_message(batches));
             let later: Vec<_> = later.iter().copied().filter(|&index| self.is_connected(&routes, index)).collect();
             self.send_to_voters(&routes.voters, later, &build_message(Vec::new()));

@@ -1,10 +1,12 @@
 //! A node keeps, relays and serves the batches that a block may still name.
 
 use zinvault_ledger::batch::VerifiedBatch;
-use zinvault_ledger::records::AccountAction;
-use zinvault_ledger::test_utils::{TestChain, derive_account_id};
+use zinvault_ledger::records::{AccountAction, SealRecord};
+use zinvault_ledger::test_utils::{TestChain, derive_account_id, derive_operator_id};
 use zinvault_ledger::transition::BuiltBlock;
+use zinvault_seal::Hash;
 
+use super::network::{ALL_NODES, Network};
 use super::probe::{Probe, get_block_ref};
 use super::{derive_peer_id, start_chain};
 use crate::{Action, Delivery, Message, Verdict};
@@ -96,4 +98,40 @@ fn request_for_batches_is_answered_when_they_arrive_and_otherwise_with_none() {
     assert_eq!(take_answer_lengths(&mut probe), [0; 0]);
     probe.advance_to(probe.now_ms + probe.engine.timing.round_trip_ms);
     assert_eq!(take_answer_lengths(&mut probe), [0]);
+}
+
+#[test]
+fn old_seal_batch_that_only_its_producer_has_accompanies_the_candidate() {
+    let mut network = Network::start();
+    network.wait_until_final(ALL_NODES, 4);
+    network.chain.state = network.get_view(0).finalized.state.clone();
+    let operator_id = derive_operator_id(0);
+    let volume = network.chain.state.list_operator_volumes(&operator_id).find(|it| it.is_founding()).unwrap().clone();
+    let version = volume.find_replica(&operator_id).unwrap().version;
+    let record = SealRecord {
+        volume_id: volume.id,
+        prefix: volume.prefix,
+        sealed_chunk_count: volume.prefix.chunk_count,
+        previous_root: version.replica_root,
+        replica_root: Hash([7; 32]),
+    };
+    let batch = network.chain.sign_seals(operator_id, vec![record]);
+    let set_filter = |network: &mut Network, passes_candidates: bool| {
+        network.filter = Box::new(move |from, _, message| {
+            let is_dropped = match message {
+                Message::Batch(_) | Message::GridBatch(_) | Message::Batches { .. } => true,
+                Message::Candidate { .. } | Message::Block { .. } | Message::Response { .. } => !passes_candidates,
+                _ => false,
+            };
+            (from != 0 || !is_dropped).then_some(message)
+        });
+    };
+    set_filter(&mut network, false);
+    network.drive_node(0, |engine, now_ms| engine.submit_batch(now_ms, batch).unwrap());
+    network.run_for(7 * network.chain.state.pace().witness_timeout_ms);
+    set_filter(&mut network, true);
+    network.wait_for_views(1..2, |view| {
+        view.tip.state.get_volume(volume.id).unwrap().find_replica(&operator_id).unwrap().version.replica_root
+            == record.replica_root
+    });
 }
