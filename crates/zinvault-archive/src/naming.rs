@@ -29,9 +29,18 @@ enum Overlap {
 
 /// Identifies the local file or directory at `path`.
 pub(super) fn compute_origin(path: &Path) -> Origin {
+    hash_local_path(&resolve_local_path(path))
+}
+
+/// Makes `path` absolute, and resolves the links above its last component.
+pub(super) fn resolve_local_path(path: &Path) -> PathBuf {
     // A link such as `latest` stays one origin while its target changes.
     let resolve_parent = || Some(zinvault_fs::get_parent_directory(path).canonicalize().ok()?.join(path.file_name()?));
-    let path = resolve_parent().or_else(|| path.canonicalize().ok()).unwrap_or_else(|| path.to_owned());
+    resolve_parent().or_else(|| path.canonicalize().ok()).unwrap_or_else(|| path.to_owned())
+}
+
+/// Like [`compute_origin`], for a result of [`resolve_local_path`].
+pub(super) fn hash_local_path(path: &Path) -> Origin {
     let mut hash = [0; 8];
     blake3::Hasher::new().update(path.as_os_str().as_bytes()).finalize_xof().fill(&mut hash);
     Origin::LocalPath(u64::from_le_bytes(hash))
@@ -84,7 +93,7 @@ pub(super) async fn select_roots(scan: &Scan, paths: &[PathBuf], view: &View) ->
 /// Gives `path` the `name`, or else its last component, regardless of the catalog.
 pub(super) fn build_root(path: &Path, name: Option<ArchivePath>) -> Result<Root, ArchiveError> {
     let name = name.map_or_else(|| ArchivePath::new(get_base_name(path).into_vec()), Ok).with_path("store", path)?;
-    Ok(Root { path: path.to_owned(), name, origin: compute_origin(path), claim: None })
+    Ok(Root { path: path.to_owned(), name, origin: compute_origin(path), claim: None, is_encrypted: false })
 }
 
 /// Gives `path` its last component in `directory`.
@@ -281,7 +290,7 @@ pub(super) async fn describe_local_file(
 }
 
 /// Builds the write that lists `content` at `path`, which has `old_entry` in `view`.
-pub(super) fn build_local_write(
+pub(super) async fn build_local_write(
     view: &View,
     path: Option<&ArchivePath>,
     old_entry: Option<&Entry>,
@@ -289,7 +298,7 @@ pub(super) fn build_local_write(
     root: &Root,
 ) -> Write {
     let naming = build_naming(path, old_entry, content.digest.file_id, &content.to_local_file(), root);
-    Write { guard: path.map(|_| view.get_guard()), ..naming.into() }
+    Write { guard: path.map(|_| view.get_guard()), change: root.describe_privacy(view).await, ..naming.into() }
 }
 
 #[cfg(test)]

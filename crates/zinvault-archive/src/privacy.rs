@@ -1,13 +1,15 @@
 //! Decides which files of a `put` are private, and recognizes private files among the stored ones.
 
 use std::io;
+use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
+use std::sync::Arc;
 
-use zinvault_catalog::{Entry, View};
+use zinvault_catalog::{Change, Entry, View};
 use zinvault_client::encryption::{Plaintext, has_private_prefix, is_possible_stored_size};
 use zinvault_client::{ClientError, Content, FileDigest, FileReader};
 
-use super::naming::build_root;
+use super::naming::{build_root, hash_local_path, resolve_local_path};
 use super::scan::{Root, Scan, ScannedContent};
 use super::{Archive, ArchiveError, PutOptions};
 
@@ -17,7 +19,7 @@ pub struct Privacy {
     pub encrypts_all: bool,
     /// A file is private if its path in the catalog starts with any of these.
     pub prefixes: Vec<String>,
-    /// Allows public files in a tree that has private ones.
+    /// Allows public files whose catalog tree or local path suggests that they should be private.
     pub allows_public: bool,
 }
 
@@ -50,6 +52,41 @@ impl Privacy {
     }
 }
 
+impl Root {
+    /// Builds the change that lets later runs recognize the local files of an encrypted root.
+    pub(super) async fn describe_privacy(&self, view: &View) -> Change {
+        if self.is_encrypted { view.describe_private_origin(self.origin).await } else { Change::default() }
+    }
+}
+
+impl Scan {
+    /// Fails if the local file at `path` would be private, had the run named another of the directories above it.
+    pub(super) fn check_public_file(&self, root: &Root, path: &Path) -> io::Result<()> {
+        let Privacy { prefixes, allows_public, .. } = &self.privacy;
+        if *allows_public || prefixes.is_empty() && self.private_origins.is_empty() {
+            return Ok(());
+        }
+        let relative_path = path.strip_prefix(&root.path).map_err(io::Error::other)?;
+        let linked_path = std::path::PathBuf::from_iter(resolve_local_path(&root.path).iter().chain(relative_path));
+        for local_path in [linked_path, path.canonicalize()?] {
+            let bytes = local_path.as_os_str().as_bytes();
+            let mut suffixes = memchr::memchr_iter(b'/', bytes).map(|index| &bytes[index + 1..]);
+            let is_encrypted = |ancestor: &&Path| self.private_origins.contains(&hash_local_path(ancestor));
+            let reason = match local_path.ancestors().find(is_encrypted) {
+                Some(ancestor) => format!("{ancestor:?} was stored with --encrypt"),
+                None if suffixes.any(|suffix| has_private_prefix(prefixes, suffix)) => {
+                    "its local path has one of encrypt_prefixes".into()
+                }
+                None => continue,
+            };
+            return Err(io::Error::other(format!(
+                "it would be public, but {reason}; pass --encrypt, or --allow-public"
+            )));
+        }
+        Ok(())
+    }
+}
+
 /// Describes the local file at `path`. Blocks the thread.
 pub fn hash_plaintext(path: &Path) -> io::Result<Plaintext> {
     Ok(Plaintext { digest: FileDigest::from_file(path)?, content: Content::File { path: path.into(), offset: 0 } })
@@ -69,8 +106,14 @@ impl Archive {
             privacy.check_root(root, view).await?;
         }
         if privacy.encrypts_all || !privacy.prefixes.is_empty() {
-            (scan.privacy, scan.secrets) = (privacy, self.catalog()?.fetch_secrets().await?.into());
+            scan.secrets = self.catalog()?.fetch_secrets().await?.into();
         }
+        if privacy.encrypts_all {
+            scan.roots.iter_mut().for_each(|root| Arc::make_mut(root).is_encrypted = true);
+        } else if !privacy.allows_public {
+            scan.private_origins = view.list_private_origins().await.into();
+        }
+        scan.privacy = privacy;
         Ok(scan)
     }
 

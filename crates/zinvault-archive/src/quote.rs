@@ -96,7 +96,8 @@ impl Archive {
                 let path = options.store_manifest.then_some(&content.archive_path);
                 if attaches_entries && is_new_file && content.expired_deal.is_none() {
                     let write =
-                        build_local_write(&view, path, find_old_entry(&view, path).await.as_ref(), &content, &root);
+                        build_local_write(&view, path, find_old_entry(&view, path).await.as_ref(), &content, &root)
+                            .await;
                     quote.manifest_price += catalog.quote_write(&write, true)?;
                 } else {
                     saved_files.push(SavedFile {

@@ -1,5 +1,6 @@
 //! Lists and hashes the files under the paths given to `put`, in an order that is the same on every run.
 
+use std::collections::HashSet;
 use std::fs::Metadata;
 use std::io;
 use std::os::unix::ffi::OsStringExt;
@@ -78,6 +79,8 @@ pub(super) struct Root {
     pub origin: Origin,
     /// Whether another local path has taken the name meanwhile. `None` if the user has chosen the name.
     pub claim: Option<Arc<AtomicBool>>,
+    /// Set if all of its files are private on request.
+    pub is_encrypted: bool,
 }
 
 pub(super) struct Scan {
@@ -86,6 +89,8 @@ pub(super) struct Scan {
     excluded_files: Vec<(u64, u64)>,
     pub network: Network,
     pub privacy: Privacy,
+    /// The local paths that earlier runs have encrypted.
+    pub private_origins: Arc<HashSet<Origin>>,
     /// A file that has another version fails.
     pub validated_files: Arc<ValidatedFiles>,
     pub quiet_period: Duration,
@@ -146,6 +151,7 @@ impl Scan {
             excluded_files,
             network: network.clone(),
             privacy,
+            private_origins: Arc::default(),
             quiet_period: QUIET_PERIOD,
             validated_files: Arc::default(),
             secrets: Arc::default(),
@@ -174,6 +180,7 @@ impl Scan {
             excluded_files: self.excluded_files.clone(),
             network: self.network.clone(),
             privacy: self.privacy.clone(),
+            private_origins: self.private_origins.clone(),
             validated_files: self.validated_files.clone(),
             secrets: self.secrets.clone(),
         }
@@ -264,6 +271,9 @@ impl Scan {
         let names = root.name.as_path().iter().chain(path.strip_prefix(&root.path).map_err(io::Error::other)?);
         let archive_path = ArchivePath::new(PathBuf::from_iter(names).into_os_string().into_vec())?;
         let (size, is_private) = (metadata.len(), self.privacy.is_private(root, archive_path.as_bytes()));
+        if !is_private {
+            self.check_public_file(root, path)?;
+        }
         self.network
             .check_file_size(if is_private { compute_stored_size(size) } else { size })
             .map_err(io::Error::other)?;

@@ -11,7 +11,7 @@ use zinvault_client::{Client, ClientError, Content, FileDigest, FlowId, Progress
 use zinvault_ledger::deal::DealEntry;
 use zinvault_ledger::ids::Credits;
 
-use crate::records::{build_bundle_key, decode_value};
+use crate::records::{PRIVATE_ORIGIN_SECTION, build_bundle_key, decode_value};
 use crate::{ArchivePath, Attributes, Catalog, Change, Entry, LogEntry, PendingWrite, View, Write};
 
 /// One file of a bundle that is about to be stored.
@@ -75,6 +75,9 @@ impl BundlePlan {
             change.set_entry(&Entry::new(path.clone().into(), &deal, attributes.clone(), 0));
         }
         change.add_deal(&find_deal(index_digest));
+        change
+            .0
+            .extend(self.first_attempt.change.0.iter().filter(|(key, _)| key[0] == PRIVATE_ORIGIN_SECTION).cloned());
         let rank = self.acceptance.map_or(0, |signed| !signed.acceptance.accepted_at_ms).to_be_bytes();
         let record = BundleRecord { rank, paths: paths.clone(), acceptance: self.acceptance };
         change.add_record(build_bundle_key(&index_digest.file_id), 0, 0, &record);
@@ -100,8 +103,10 @@ impl BundlePlan {
 
 impl BundleUpload {
     /// Checks the paths of `files`, and orders the bundle among the process's writes, without any I/O.
-    pub fn begin(catalog: &Arc<Catalog>, files: Vec<BundleFile>) -> Result<Self, ClientError> {
-        let (mut change, account) = (Change::default(), &catalog.account);
+    ///
+    /// `private_origins` has any results of [`View::describe_private_origin`](crate::View::describe_private_origin).
+    pub fn begin(catalog: &Arc<Catalog>, files: Vec<BundleFile>, private_origins: Change) -> Result<Self, ClientError> {
+        let (mut change, account) = (private_origins, &catalog.account);
         for BundleFile { path, .. } in &files {
             let to_error = |error| ClientError::Refused(WireError::new(ErrorCode::BadRequest, error));
             change.keep_path(ArchivePath::new(path.clone().into()).map_err(to_error)?.as_bytes());

@@ -1,13 +1,16 @@
 //! Private files: their mark in the catalog, and the selection of their keys among an account's secrets.
 
+use std::collections::HashSet;
+
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use zinvault_client::encryption::{AccountSecret, FileKey, Plaintext, Trailer};
 use zinvault_client::{ClientError, FileDigest, run_blocking};
 use zinvault_ledger::ids::{AccountId, FileId};
 
+use crate::records::{PRIVATE_ORIGIN_SECTION, build_key};
 use crate::time::get_current_time_ms;
-use crate::{Attributes, Catalog, Entry, PendingWrite, View};
+use crate::{Attributes, Catalog, Change, Entry, Origin, PendingWrite, View};
 
 impl Attributes {
     /// The key in `headers` for the digest of a private file's plaintext. It is no S3 header.
@@ -43,7 +46,30 @@ impl Entry {
     }
 }
 
+fn build_origin_key(origin: Origin) -> Option<Vec<u8>> {
+    let Origin::LocalPath(hash) = origin else { return None };
+    Some(build_key(PRIVATE_ORIGIN_SECTION, &hash.to_be_bytes()))
+}
+
 impl View {
+    /// Builds the change that states that all files of the local path `origin` were stored as private ones. It is empty
+    /// if the catalog says so already.
+    pub async fn describe_private_origin(&self, origin: Origin) -> Change {
+        let mut change = Change::default();
+        if let Some(key) = build_origin_key(origin)
+            && self.sources.get_value(key.clone()).await.is_none()
+        {
+            change.add_record(key, 0, 0, &());
+        }
+        change
+    }
+
+    /// Lists the origins of [`View::describe_private_origin`].
+    pub async fn list_private_origins(&self) -> HashSet<Origin> {
+        let records = self.sources.read_records(vec![PRIVATE_ORIGIN_SECTION]).await.into_iter();
+        records.filter_map(|(key, _)| Some(Origin::LocalPath(u64::from_be_bytes(*key.last_chunk()?)))).collect()
+    }
+
     /// Returns whether the catalog lists a deal for `file_id` whose term has not ended.
     pub async fn has_unexpired_deal(&self, file_id: &FileId) -> bool {
         let file = self.find_file(file_id).await.unwrap_or_default();

@@ -15,6 +15,7 @@
 //! | `F` file id, 6 | the paths and the acceptance of the bundle whose index it is |
 //! | `L` id | a [`Revision`](crate::Revision) |
 //! | `N` path | the current content, or none after a deletion |
+//! | `P` hash of a local path | nothing; `put --encrypt` has stored that file or directory |
 //! | `R` path | whether the files at and below the path are renewed |
 //! | `S` write id | nothing; that named upload has succeeded |
 //! | `T` name | nothing; `put` has stored a directory under that name |
@@ -47,6 +48,7 @@ pub(crate) const DELETION_SECTION: u8 = b'D';
 pub(crate) const EMPTY_DIRECTORY_SECTION: u8 = b'E';
 pub(crate) const FILE_SECTION: u8 = b'F';
 pub(crate) const NAME_SECTION: u8 = b'N';
+pub(crate) const PRIVATE_ORIGIN_SECTION: u8 = b'P';
 pub(crate) const RENEWAL_SECTION: u8 = b'R';
 pub(crate) const REVISION_SECTION: u8 = b'L';
 pub(crate) const SUCCESS_SECTION: u8 = b'S';
@@ -160,7 +162,7 @@ pub(crate) fn decode_labelled_value<T: BorshDeserialize>(value: &[u8]) -> Option
 }
 
 /// How a path got its content.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Origin {
     /// Through a gateway or the library.
     #[default]

@@ -84,7 +84,11 @@ impl Archive {
             bundle_files.push(BundleFile { path: text.to_owned(), digest, attributes: naming.attributes });
             files.push((path, scanned.content));
         }
-        Ok(PreparedBundle { upload: BundleUpload::begin(&catalog, bundle_files)?, scan, files })
+        let mut private_origins = zinvault_catalog::Change::default();
+        for root in &scan.roots {
+            private_origins.append(root.describe_privacy(&view).await);
+        }
+        Ok(PreparedBundle { upload: BundleUpload::begin(&catalog, bundle_files, private_origins)?, scan, files })
     }
 
     /// Computes the price of [`Archive::put_bundle`]. The bundle's index counts as a part of the catalog.

@@ -35,12 +35,15 @@ pub(crate) struct SavedFile {
 
 /// Builds the change that lists `files`. A file of a revoked root gets no path.
 pub(crate) async fn describe_files(view: &View, files: &[SavedFile], is_revision: bool) -> Change {
-    let (mut change, mut root_names) = (Change::default(), HashSet::new());
+    let (mut change, mut root_names, mut origins) = (Change::default(), HashSet::new(), HashSet::new());
     for SavedFile { deal, path, local_file, root, expired_deal } in files {
         if let Some(expired_deal) = expired_deal
             && !view.has_deal(expired_deal).await
         {
             change.add_deal(expired_deal);
+        }
+        if origins.insert(root.origin) {
+            change.append(root.describe_privacy(view).await);
         }
         if root.is_revoked() {
             change.add_deal(deal);
@@ -128,8 +131,9 @@ impl Run {
         let (view, path, file_id) =
             (self.catalog.get_local_view(), self.get_archive_path(file), file.content.digest.file_id);
         let old_entry = find_old_entry(&view, path).await;
-        let write =
-            self.catalog.begin_write(build_local_write(&view, path, old_entry.as_ref(), &file.content, &file.root));
+        let write = self
+            .catalog
+            .begin_write(build_local_write(&view, path, old_entry.as_ref(), &file.content, &file.root).await);
         let is_taken =
             old_entry.as_ref().is_some_and(|entry| is_name_taken(entry, file.content.get_content_id(), &file.root));
         let receipt = self

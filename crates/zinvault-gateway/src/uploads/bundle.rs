@@ -80,7 +80,7 @@ impl Uploads {
         ReceivedBundle { files, writer, admission, received_at_ms }: ReceivedBundle,
     ) -> Result<Arc<Upload>, WireError> {
         let account_id = grant.key.id;
-        let mut bundle_upload = BundleUpload::begin(self.get_catalog(&account_id), files)?;
+        let mut bundle_upload = BundleUpload::begin(self.get_catalog(&account_id), files, Default::default())?;
         let digest = bundle_upload.get_bundle().compute_digest();
         let earlier_upload = self.find_upload(&digest.file_id, &account_id).filter(|upload| upload.is_pending());
         let accepted_at_ms =

@@ -111,6 +111,20 @@ fn private_file_stays_private_and_paid_through_versions_renewal_and_rotation() {
     for arguments in ["put case", "put moved/case", "put case/order --as case/order", "put case --dry-run"] {
         expect_failure(&devnet, &format!("{arguments} --config owner.toml"), "pass --encrypt, or --allow-public");
     }
+    // These have other paths in the catalog.
+    write_files(&devnet, &[("single/order", b"single"), ("mixed/sealed/new/order", b"new"), ("case/new", b"new")]);
+    run_call(&devnet, "put single/order --as renamed --encrypt --config owner.toml");
+    write_files(&devnet, &[("filing/main", b"main")]);
+    run_call(&devnet, "put --bundle filing --as bundled --encrypt --config owner.toml");
+    std::os::unix::fs::symlink("case/order", devnet.get_path("link")).unwrap();
+    for arguments in
+        ["case/order", "case/new --as case/new", "case --as other", "link", "single", "filing/main", "mixed/sealed/new"]
+    {
+        expect_failure(&devnet, &format!("put {arguments} --config owner.toml"), "pass --encrypt, or --allow-public");
+    }
+    std::fs::remove_file(devnet.get_path("case/new")).unwrap();
+    let entries = run_call(&devnet, "ls --config owner.toml");
+    assert!(entries.len() == 4 && entries.iter().all(|entry| entry["encrypted"] == true), "{entries:?}");
     run_call(&devnet, "put case --allow-public --dry-run --config owner.toml");
     let first_time = run_call(&devnet, "ls case/order --config owner.toml")[0]["modified_at"].clone();
     run_call(&devnet, &format!("renew {scan_id} --force --config owner.toml"));
@@ -139,6 +153,7 @@ fn private_file_stays_private_and_paid_through_versions_renewal_and_rotation() {
     let reports = run_call(&devnet, put);
     assert_eq!(find_report(&reports, "scan").0, scan_id);
     let new_id = find_report(&reports, "order").0;
+    expect_failure(&devnet, "put case/scan --config rotated.toml", "was stored with --encrypt");
     expect_failure(&devnet, &format!("get {new_id} --config owner.toml --output unused"), "is private");
 
     let earlier_state = format!("--as-of {} --config rotated.toml", first_time.as_str().unwrap());

@@ -46,7 +46,7 @@ pub struct Arguments {
     /// Store the files as private ones, which only the account's key and their exported keys decrypt.
     #[arg(long)]
     encrypt: bool,
-    /// Store files in public although the catalog has private ones at or below their root's name.
+    /// Store files in public although their catalog tree has private ones, or their local path was encrypted before.
     #[arg(long, conflicts_with = "encrypt")]
     allow_public: bool,
 }
