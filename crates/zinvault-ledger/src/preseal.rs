@@ -81,6 +81,13 @@ impl Volume {
         }
     }
 
+    /// Removes the preseals of a holder that has lost its copy, so that receipts name its later records instead.
+    pub(crate) fn remove_preseals(&mut self, operator_id: &OperatorId) {
+        for append in self.appends.iter_mut().filter(|append| append.find_preseal(operator_id).is_some()) {
+            Arc::make_mut(append).preseals.retain(|preseal| preseal.operator_id != *operator_id);
+        }
+    }
+
     /// Lists an outcome for each preseal of the deals that the block at `height` has appended.
     pub(crate) fn list_preseal_records(&self, height: Height) -> impl Iterator<Item = Outcome> {
         self.appends.iter().filter(move |append| append.height == height).flat_map(|append| {

@@ -80,6 +80,7 @@ impl Transition<'_> {
         replica.obligations.iter().for_each(|withdrawn| self.update_storage_estimate(replica, withdrawn, None));
         self.reset_copy(replica);
         volume.remove_salvaged_copy(&operator_id);
+        volume.remove_preseals(&operator_id);
         self.store_volume(volume);
         Ok(())
     }

@@ -8,7 +8,7 @@ use zinvault_ledger::error::{BatchError, FormatError};
 use zinvault_ledger::ids::{Height, OperatorId, VolumeId};
 use zinvault_ledger::outcome::Outcome;
 use zinvault_ledger::parameters::Parameters;
-use zinvault_ledger::records::{SealBatch, SealRecord, Signable};
+use zinvault_ledger::records::{OperatorAction, SealBatch, SealRecord, Signable};
 use zinvault_ledger::saved::Saved;
 use zinvault_ledger::state::State;
 use zinvault_ledger::test_utils::*;
@@ -277,4 +277,22 @@ fn upgrade_lowers_the_ticket_limit_and_dates_preseals_after_the_records_of_waiti
     let deal_distance = volume.chain.state.height() - volume.first_height;
     volume.attest_preseals(&[0, 1, 2]);
     assert_matches!(volume.save_deals().last(), Some((2, heights)) if heights.iter().all(|it| *it >= deal_distance));
+}
+
+#[test]
+fn receipt_names_the_new_record_of_a_holder_that_has_lost_its_presealed_copy() {
+    let mut volume = PresealedVolume::start(Parameters { release_ms: 30_000, ..build_parameters() });
+    volume.record_uploads(&[ALL]);
+    volume.attest_preseals(&[0, 1, 2]);
+    let (volume_id, holder_id) = (volume.id, volume.holder_ids[1]);
+    let records = volume.chain.seal_volumes(&holder_id, Hash::ZERO);
+    let replica_root = records[0].replica_root;
+    volume.produce_block(vec![volume.chain.sign_seals(holder_id, records)]);
+    // The report must be signed at or after the record's block.
+    volume.produce_block(Vec::new());
+    let report = volume.chain.sign_operator_action(holder_id, OperatorAction::ReportLoss { volume_id, replica_root });
+    assert_eq!(volume.produce_block(vec![report]).skipped, []);
+    let loss_distance = volume.chain.state.height() - volume.first_height;
+    let [(1, [0, distance, 0])] = volume.save_deals()[..] else { panic!("expected one deal with two preseals") };
+    assert!(distance > loss_distance);
 }
