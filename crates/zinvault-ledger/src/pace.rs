@@ -2,7 +2,6 @@
 //!
 //! Before version 5 they also set the block rate. See `journal/block-pace.md` and `journal/self-clocked-blocks.md`.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -10,15 +9,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::error::{BatchError, ensure};
 use crate::ids::{Height, OperatorId};
-use crate::parameters::{Parameters, multiply_divide};
+use crate::parameters::{PARTS_PER_MILLION, Parameters, multiply_divide};
 use crate::state::State;
 
 /// Each block has the inverse of this as its weight in the mean block interval.
 const INTERVAL_SMOOTHING_BLOCKS: u64 = 16;
 /// A voter is distant above this percentage of the median link delay. The spread of honest reports rarely reaches it.
 const DISTANT_DELAY_PERCENT: u64 = 165;
-/// Less distant weight is not waited for, because the wait costs the same for any weight.
-const MIN_DISTANT_WEIGHT_PERCENT: u64 = 1;
 
 /// The lottery's durations for the children of one block.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -74,6 +71,15 @@ impl Pace {
     pub fn count_blocks(&self, round_trip_count: u64) -> u64 {
         multiply_divide(round_trip_count, self.round_trip_ms, self.block_interval_ms).max(round_trip_count)
     }
+}
+
+/// The voters whose candidates usually reach a witness after it has chosen.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct DistantVoters {
+    /// Over three quarters of their weight report at most this.
+    pub link_delay_ms: u64,
+    /// Their share of the total weight.
+    pub weight_ppm: u64,
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -140,18 +146,20 @@ impl State {
         self.globals.link_delays.reports.get(operator_id).map(|report| report.link_delay_ms.into())
     }
 
-    /// Finds the link delay of the *distant* voters: the highest that [`MIN_DISTANT_WEIGHT_PERCENT`] of the weight reaches,
-    /// if that is far above the median. Reports whose round trip exceeds the witness timeout do not count.
-    pub fn find_distant_delay_ms(&self) -> Option<u64> {
+    /// Finds the voters that report a link delay far above the median, and a round trip within the witness timeout.
+    pub fn find_distant_voters(&self) -> Option<DistantVoters> {
         let (Pace { link_delay_ms, witness_timeout_ms, .. }, voters) = (self.pace(), self.voters());
         let distant_delays_ms = link_delay_ms * DISTANT_DELAY_PERCENT / 100 + 1..=witness_timeout_ms / 2;
         let mut weighted_delays: Vec<_> = (voters.voters.iter())
             .filter_map(|voter| Some((self.get_reported_link_delay_ms(&voter.operator_id)?, voter.weight)))
             .filter(|(delay_ms, _)| distant_delays_ms.contains(delay_ms))
             .collect();
-        weighted_delays.sort_unstable_by_key(|&(delay_ms, _)| Reverse(delay_ms));
-        let min_weight = multiply_divide(voters.compute_total_weight(), MIN_DISTANT_WEIGHT_PERCENT, 100);
-        find_delay_above_weight(weighted_delays, min_weight)
+        weighted_delays.sort_unstable();
+        let weight = weighted_delays.iter().map(|(_, weight)| weight).sum();
+        Some(DistantVoters {
+            link_delay_ms: find_delay_above_weight(weighted_delays, multiply_divide(weight, 3, 4))?,
+            weight_ppm: multiply_divide(weight, PARTS_PER_MILLION, voters.compute_total_weight()),
+        })
     }
 
     /// Records a report that a voter signed at `signing_height`, unless it had not seen its previous one by then.

@@ -5,6 +5,8 @@ use zinvault_ledger::crypto::Keyring;
 use zinvault_ledger::header::WitnessProof;
 use zinvault_ledger::ids::Height;
 use zinvault_ledger::lottery::{TicketDraw, list_witnesses};
+use zinvault_ledger::pace::DistantVoters;
+use zinvault_ledger::parameters::PARTS_PER_MILLION;
 use zinvault_ledger::state::State;
 use zinvault_ledger::transition::ANSWER_RESERVE_BYTES;
 use zinvault_ledger::voters::VoterSet;
@@ -15,8 +17,10 @@ use crate::backend::Backend;
 use crate::chain_block::ChainBlock;
 use crate::message::Message;
 
-/// A witness waits for distant voters if the best score exceeds this percentage of its mean, as at 14% of the heights.
-const DISTANT_WAIT_SCORE_PERCENT: u64 = 200;
+/// A witness waits for distant voters at a share of the heights that is this multiple of their share of the weight.
+/// So a false report costs the chain about as much time as the same weight's silence in its turns as witness.
+const DISTANT_WAIT_FACTOR: f64 = 1.8;
+const MAX_DISTANT_WAIT_SHARE: f64 = 0.18;
 
 impl<B: Backend> Chain<B> {
     /// Finds the node among the first `rank_count` witnesses of `height`.
@@ -107,9 +111,12 @@ impl<B: Backend> Engine<B> {
     /// Their candidates miss the collection window. The higher the best known score, the likelier one of them has a
     /// better ticket, so waiting at those heights returns the most blocks for its time. See `journal/distant-operators.md`.
     fn find_distant_wait_end_ms(&self, draw: TicketDraw) -> Option<u64> {
-        let is_beatable = draw.score > TicketDraw::MEAN_BEST_SCORE * DISTANT_WAIT_SCORE_PERCENT / 100;
-        let tip = Some(self.tip_node()).filter(|_| is_beatable)?;
-        Some(tip.extendable_since_ms? + 2 * tip.state().find_distant_delay_ms()?)
+        let (tip, score) = (self.tip_node(), draw.score as f64 / TicketDraw::MEAN_BEST_SCORE as f64);
+        // This share of the heights has a best score that is at least as high.
+        let height_share = Some((-score).exp()).filter(|&share| share < MAX_DISTANT_WAIT_SHARE)?;
+        let DistantVoters { link_delay_ms, weight_ppm } = tip.state().find_distant_voters()?;
+        let is_waited_for = height_share < DISTANT_WAIT_FACTOR * weight_ppm as f64 / PARTS_PER_MILLION as f64;
+        is_waited_for.then_some(tip.extendable_since_ms? + 2 * link_delay_ms)
     }
 
     /// Refuses `candidate` if it leaves an obligation open whose deadline is near and whose answer has long been

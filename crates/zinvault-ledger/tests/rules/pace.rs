@@ -105,11 +105,14 @@ fn a_minority_can_neither_rush_nor_slow_the_chain() {
 fn voters_are_distant_far_above_the_median_and_within_half_a_witness_timeout() {
     let mut chain = start_chain();
     report_delays(&mut chain, &[100; 10]);
-    for (delays_ms, expected_ms) in
-        [([165, 100], None), ([166, 100], Some(166)), ([200, 250], Some(250)), ([200, 251], Some(200))]
-    {
+    for (delays_ms, expected) in [
+        ([165, 100, 100, 100], None),
+        ([166, 100, 100, 100], Some((166, 100_000))),
+        ([200, 250, 251, 100], Some((250, 200_000))),
+        ([170, 180, 190, 200], Some((200, 400_000))),
+    ] {
         report_delays(&mut chain, &delays_ms);
-        assert_eq!(chain.state.find_distant_delay_ms(), expected_ms);
+        assert_eq!(chain.state.find_distant_voters().map(|it| (it.link_delay_ms, it.weight_ppm)), expected);
     }
 }
 

@@ -92,7 +92,7 @@ fn assert_signs_after(probe: &mut Probe, wait_ms: u64, expected: &BuiltBlock) {
 
 #[test]
 fn witness_waits_a_round_trip_of_the_distant_voters_only_before_it_signs_a_high_score() {
-    for (last_delay_ms, scores, expected_wait_ms) in [(100, 2..3, 200), (100, 0..2, 0), (30, 2..3, 0)] {
+    for (last_delay_ms, scores, expected_wait_ms) in [(100, 2..3, 200), (100, 0..1, 0), (30, 2..3, 0)] {
         let genesis_chain = start_chain();
         let reports = Vec::from_iter((0..OPERATOR_COUNT).map(|index| {
             let link_delay_ms = if index == 0 { last_delay_ms } else { 20 };
