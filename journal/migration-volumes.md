@@ -51,7 +51,24 @@ Senders now keep each bulk volume to 12 MiB/s while another one has room, spare 
 One later run, of 40,000 named files of 28 KB a minute on 20 operators, got under five cores of a saturated machine and says little. The catalog log no longer filled, but only 17,000 files a minute were saved.
 The filings, some of the same account, had a p99 of 32 s, most of it in the look-up, which has no priority for them.
 
+## Version 5 on faster hosts
+
+The question: with the corrections and the new pace, does one gateway sustain the migration, and what do the filings lose? Hosts had 8 cores with IFMA and 10% to 12% of stolen time. Each row is 36 s of 40,000 named files a minute.
+
+| | filings a minute | their p50, p99 | the migration | its p50, p99 | its gateway | the nodes' hosts |
+| --- | --- | --- | --- | --- | --- | --- |
+| b54c70af, 42 operators on 14 hosts, one round | 3,000 | 1.8, 2.6 s | 185 MB/s | 4.2, 5.9 s | 1.6 cores, 1.2 GiB | 56% busy |
+| c664a438, 48 operators on 16 hosts, two rounds | 20,000 | 2.7, 6.0 s | 181 MB/s | 4.9, 8.4 s | 1.9 cores, 1.3 GiB | 68% busy |
+
+The guess that the gateway or its catalog was the limit was wrong. The catalog also took 40,000 tiny named files a minute for 147 s, on four shared cores, without a refusal. So no ledger rule changed.
+
+In the second row the busiest account, with 16 MB/s, had a p50 of 4.4 s and a p99 of 7.4 s, and the others 2.5 and 4.2 s. It had crossed the 16 MiB, and a migration's slower acknowledgements then kept it above them.
+The threshold is now 4 MiB for each active ordinary volume, up to 48 MiB. **That correction has only a unit test.**
+
+Accounts were also hashed to volumes. With 9,000 Zipf-distributed ones, the load of each of 11 volumes then has a deviation of 44% of its mean, so one or two are at their rate limit, and their senders pay a refusal and
+a request for admission (calculated). A sender now spreads what exceeds 1 MiB/s, which halves that deviation. Lowering the target rate would have done the same with more batches for every node. The gain was not measured by itself.
+
 ## Several small files in a request
 
-Not built. At 30,000 files of 8 KB a minute, an upload cost the gateway 0.9 ms. Its profile was flat: 15% task switches, 12% allocation, and no other entry above 2%. Only a gateway with
+[Built later](small-files.md). At 30,000 files of 8 KB a minute, an upload cost the gateway 0.9 ms. Its profile was flat: 15% task switches, 12% allocation, and no other entry above 2%. Only a gateway with
 hundreds of files a second for one volume could form groups without waiting.

@@ -36,8 +36,17 @@ The earlier columns are from [data connections](data-connections.md#whole-nodes)
 The several connections were not measured by themselves. One could not have sent 200 MB in under 11 s, or 22 s with loss (calculated). `put` of 35 MB took 10.5 s, with its start and
 a catalog commit. Through a proxy of 40 Mbit/s that reset all connections every 4 s, `put` of 60 MB fell back to one connection, and sent 1.13 bytes for each.
 
+With the pace of version 5 (c664a438), on such hosts again, the `transfer` stage took 3.4 to 3.8 s for 35 MB, with or without loss, and 5.5 and 6.9 s for 200 MB, or 11.4 s with loss.
+The later stages took 2.0 to 2.2 s. [The manual](../docs/performance.md#real-packets) has the totals.
+
+One file of 1 GiB took 27.5 s by HTTP, on emulated links, with five operators of 4 cores and four rounds: 5.5 s for the spool, 13.7 s for the transfer, 6.5 s more for the sealing, and 1.8 s for the blocks.
+The slowest holder needs 13 s to seal it, and about 16 s of all its cores with the transfer. On holders of 2 cores without IFMA it had no receipt after 120 s, and was about 95% sealed after 140 s.
+Entry holders reached 390 to 630 MiB, probably because the emulated delay buffers 64 MiB for each of eight connections. The others stayed under 170 MiB.
+
 ## What stands in the way
 
+- A chunk's key depends on the file's id, so nothing is sealed until the gateway has hashed the last byte.
+- A large file has no preseal in its acknowledgements, so its k blocks count from its seal records.
 - 200 MB move at 31 MB/s. The entry holder receives them once and sends them twice, which matches the 90 MB/s of the hosts' tunnels. That was not confirmed by a measurement.
 - For 35 MB, slow start is most of the transfer, on two hops in turn. The blocks of that commit added 3 s.
 - Under loss the offers of a volume share connections, and one upload among 837 took 13 s to be acknowledged.
