@@ -196,7 +196,18 @@ impl BundleUpload {
         receipt.map_err(|error| BundleError::Incomplete(ClientError::Unavailable(error.to_string())))
     }
 
-    /// Returns whether the write has taken effect.
+    /// Returns whether each of the bundle's paths has its file.
+    async fn is_listed(&self) -> bool {
+        let view = self.catalog.fetch_view().await.unwrap_or_else(|_| self.catalog.get_local_view());
+        for (path, digest) in self.plan.get_paths().paths.iter().zip(&self.plan.bundle.files) {
+            if view.find_entry(path.as_bytes()).await.is_none_or(|entry| entry.digest.file_id != digest.file_id) {
+                return false;
+            }
+        }
+        true
+    }
+
+    /// Returns whether the paths have got their files.
     async fn list_files(&mut self, client: &Client, receipts: &[Receipt]) -> Result<bool, ClientError> {
         let deals: HashMap<_, _> = receipts.iter().map(|receipt| (receipt.entry().file_id, *receipt.entry())).collect();
         self.write.replace_naming(self.plan.build_change(|digest| deals[&digest.file_id]));
@@ -207,6 +218,8 @@ impl BundleUpload {
             }
             match self.catalog.apply_write(&self.write, None).await {
                 Err(error) if self.group.is_charged() => tracing::warn!(%error, "cannot list a saved bundle yet"),
+                // The concurrent write may be a copy of this one.
+                Ok(false) => return Ok(self.is_listed().await),
                 result => return result,
             }
             self.group.release_reservation();

@@ -60,7 +60,7 @@ impl Receipt {
     /// The end of the paid term, in UTC.
     #[getter]
     fn get_expires_at(&self) -> SystemTime {
-        convert_time(self.0.entry().expires_at_ms)
+        convert_time(self.0.compute_expires_at_ms())
     }
 
     /// The block that records the last of the three copies.

@@ -114,6 +114,20 @@ impl SavedBundle {
 }
 
 impl Receipt {
+    fn list_with_bundle_files(&self) -> impl Iterator<Item = &Self> {
+        self.get_bundle().into_iter().flat_map(|saved| &saved.receipts).chain([self])
+    }
+
+    /// Returns the time by which three copies were recorded: of the file, or of every file of the bundle.
+    pub fn compute_saved_at_ms(&self) -> u64 {
+        self.list_with_bundle_files().map(|receipt| receipt.shared_proof().seal_time_ms()).fold(0, u64::max)
+    }
+
+    /// Returns the end of the paid term, which for a bundle is the earliest of its files'.
+    pub fn compute_expires_at_ms(&self) -> u64 {
+        self.list_with_bundle_files().map(|receipt| receipt.entry().expires_at_ms).fold(u64::MAX, u64::min)
+    }
+
     /// Turns the receipt of the index of `bundle` into the bundle's. `receipts` must have one of the account for each file.
     pub fn with_bundle(mut self, bundle: Bundle, receipts: &[Receipt]) -> Result<Self, ReceiptError> {
         let find_receipt = |digest: &FileDigest| {

@@ -79,7 +79,8 @@ impl Receipt {
         let mut summary = serde_json::json!(self.to_plain().to_document(ReceiptForm::Compact));
         summary.as_object_mut().and_then(|fields| fields.remove("proofs"));
         summary["valid"] = true.into();
-        summary["saved_at"] = format_timestamp(self.shared_proof().seal_time_ms).into();
+        summary["saved_at"] = format_timestamp(self.compute_saved_at_ms()).into();
+        summary["expires_at"] = format_timestamp(self.compute_expires_at_ms()).into();
         if let Some(signed) = self.get_acceptance() {
             summary["acceptance"] = signed.to_summary(signed.has_first_key());
         }

@@ -182,9 +182,10 @@ impl Uploads {
     async fn run_bundle(self: Arc<Self>, mut task: Box<BundleTask>) {
         let (bundle_id, account_id) = (task.upload.file_id, task.upload.account_id);
         let start_time = tokio::time::Instant::now();
+        let mut are_files_paid = false;
         if let Some(earlier_upload) = task.earlier_upload.take() {
             task.bundle_upload.group.release_reservation();
-            earlier_upload.result.wait().await;
+            are_files_paid = earlier_upload.result.wait().await.is_ok();
         }
         // With the marker of an earlier upload, a restart would drop this one after it has paid for a file.
         while self.clear_failure(bundle_id, account_id).await.is_err() {
@@ -193,7 +194,8 @@ impl Uploads {
         let BundleTask { bundle_upload, bundle, record, upload, flow_id, .. } = &mut *task;
         let get_content = |index: usize| record.to_content_at(bundle.files[..index].iter().map(|file| file.size).sum());
         let result = bundle_upload.save_bundle(&self.client, get_content, *flow_id, Some(upload.clone())).await;
-        let charge = task.bundle_upload.group.compute_charge(matches!(result, Ok(_) | Err(BundleError::Conflict)));
+        let (group, is_closed) = (&task.bundle_upload.group, matches!(result, Ok(_) | Err(BundleError::Conflict)));
+        let charge = group.compute_charge(is_closed) - if are_files_paid { group.compute_charge(false) } else { 0 };
         task.bundle_upload.group.release_reservation();
         let settlement = task.budget.take().map(|budget| budget.settle_price(charge));
         let result = result.map_err(convert_error);

@@ -417,6 +417,11 @@ fn bundle_obeys_the_prefix_budget_and_encryption_of_its_token() {
     assert_eq!(refusal["error"]["code"], "budget_exceeded");
 
     let receipt = post_bundle("name=sealed/7&wait_ms=180000", &files, 201);
+    let copies = std::thread::scope(|scope| {
+        let post_copy = || post_bundle("name=sealed/7&wait_ms=180000", &[("a/copy.pdf", b"sent four times")], 201);
+        [(); 4].map(|()| scope.spawn(post_copy)).map(|thread| thread.join().unwrap())
+    });
+    assert!(copies.iter().all(|copy| copy["recorded_at"] == copies[0]["recorded_at"]));
     let (receipt_path, key_path) =
         (write_file(&devnet, "r.json", receipt.to_string()), client.config.with_extension("key"));
     for ((name, content), file) in files.iter().zip(receipt["bundle"]["files"].as_array().unwrap()) {
@@ -431,13 +436,16 @@ fn bundle_obeys_the_prefix_budget_and_encryption_of_its_token() {
     wait_until("the budget shows the charge", devnet.get_intervals(30), || {
         get_spent() == balance - devnet.get_balance()
     });
-    let receipt = send_request(
-        &devnet,
-        build_bundle(&devnet, 0, "name=own&encrypt=true&wait_ms=180000", &[("e".into(), exhibit)]),
-        201,
-    );
+    let query = "name=sealed/7/a/own&encrypt=true&wait_ms=180000";
+    let other_receipt = send_request(&devnet, build_bundle(&devnet, 0, query, &[("e".into(), exhibit)]), 201);
+    let get_first_path = |receipt: &Value| {
+        let request = devnet.build_get(&format!("/v1/bundles/{}/receipt", receipt["file_id"].as_str().unwrap()));
+        parse_response(request.bearer_auth(token).send().unwrap(), 200)["bundle"]["files"][0]["path"].take()
+    };
+    assert_eq!((get_first_path(&receipt), get_first_path(&other_receipt)), ("sealed/7/a/1.pdf".into(), Value::Null));
+    let receipt = other_receipt;
     assert_eq!(
-        (&list_paths(&devnet, "own/")[0]["encrypted"], receipt["bundle"]["files"][0]["size"] == 100),
+        (&list_paths(&devnet, "sealed/7/a/own/")[0]["encrypted"], receipt["bundle"]["files"][0]["size"] == 100),
         (&true.into(), false)
     );
 }

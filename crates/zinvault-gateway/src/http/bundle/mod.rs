@@ -3,7 +3,7 @@
 mod multipart;
 mod receive;
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use axum::body::{Body, BodyDataStream};
@@ -73,18 +73,17 @@ pub(super) async fn post_bundle(
     body: Body,
 ) -> Result<Response, WireError> {
     let (mut body, form_type) = (body.into_data_stream(), form_type.map(|extension| extension.0));
-    let (caller, upload, deadline) =
-        match Box::pin(accept_bundle(&services, &uri, &headers, form_type, &mut body)).await {
-            Ok(accepted) => accepted,
-            Err(error) => {
-                discard_body(&headers, body);
-                return Err(error);
-            }
-        };
+    let (upload, deadline) = match Box::pin(accept_bundle(&services, &uri, &headers, form_type, &mut body)).await {
+        Ok(accepted) => accepted,
+        Err(error) => {
+            discard_body(&headers, body);
+            return Err(error);
+        }
+    };
     // These share the connection's read buffer, which a waiting request should not keep alive.
     drop((uri, headers, body));
     let location = [(header::LOCATION, format!("{UPLOAD_PATH}/{}/receipt", upload.file_id))];
-    if let Some(response) = wait_for_upload(&services, &upload, Some(&caller), deadline).await {
+    if let Some(response) = wait_for_upload(&services, &upload, true, deadline).await {
         return Ok((location, response).into_response());
     }
     upload.result.wait().await.as_ref().map_err(WireError::clone)?;
@@ -92,7 +91,7 @@ pub(super) async fn post_bundle(
         Some(receipt) => receipt,
         None => Box::pin(fetch_receipt(&services, upload.file_id, &HeaderMap::new())).await?,
     };
-    let response = build_response(&services, receipt, Some(&caller), Some(upload.get_stage_durations()));
+    let response = build_response(&services, receipt, true, Some(upload.get_stage_durations()));
     Ok((StatusCode::CREATED, location, response).into_response())
 }
 
@@ -103,7 +102,7 @@ async fn accept_bundle(
     headers: &HeaderMap,
     form_type: Option<FormType>,
     body: &mut BodyDataStream,
-) -> Result<(Caller, Arc<Upload>, Instant), WireError> {
+) -> Result<(Arc<Upload>, Instant), WireError> {
     let caller = authenticate_caller(services, headers)?;
     let UploadParameters { name, wait, wait_ms, encrypt } = parse_query(uri)?;
     let directory = name.strip_suffix('/').unwrap_or(&name);
@@ -120,25 +119,33 @@ async fn accept_bundle(
     let prefetch = async { tokio::join!(services.client.refresh_prices(), catalog.prefetch_version()) };
     let (received, _) = tokio::try_join!(receive_bundle, tokio::time::timeout(PREFETCH_TIMEOUT, prefetch).map(Ok))?;
     let deadline = compute_deadline(wait_ms.unwrap_or(50_000) * u64::from(wait.unwrap_or(true)));
-    Ok((caller, services.uploads.submit_bundle(&grant, received).await?, deadline))
+    Ok((services.uploads.submit_bundle(&grant, received).await?, deadline))
 }
 
-/// Paths are private, so only a token that could write or list all of them gets them.
-fn may_see_paths(caller: Option<&Caller>, bundle: &Bundle) -> bool {
-    let Some(caller) = caller.filter(|caller| caller.get_account_id() == bundle.account_id) else { return false };
-    let may_see = |path: &String| {
-        [Scope::Write, Scope::List].into_iter().any(|it| caller.authorize_path(it, path.as_bytes()).is_ok())
-    };
-    bundle.get_paths().is_some_and(|paths| paths.paths.iter().all(may_see))
+/// Returns whether `caller` may list all paths of `bundle`, or has itself written them.
+async fn may_see_paths(services: &Services, caller: Option<&Caller>, bundle: &Bundle) -> bool {
+    let caller = caller.filter(|caller| caller.get_account_id() == bundle.account_id);
+    let Some((caller, paths)) = caller.zip(bundle.get_paths()) else { return false };
+    let view = services.uploads.get_catalog(&bundle.account_id).get_local_view();
+    for (path, digest) in paths.paths.iter().map(String::as_bytes).zip(&bundle.files) {
+        if caller.authorize_path(Scope::List, path).is_err() {
+            let Ok(grant) = caller.authorize_path(Scope::Write, path) else { return false };
+            let history = view.find_file(&digest.file_id).await.unwrap_or_default().history;
+            let mut labels = history.iter().filter(|it| it.path == path).filter_map(|it| it.token.as_deref());
+            if !labels.any(|label| Some(label) == grant.get_label()) {
+                return false;
+            }
+        }
+    }
+    true
 }
 
 fn build_response(
     services: &Services,
     receipt: Receipt,
-    caller: Option<&Caller>,
+    may_see_paths: bool,
     durations: Option<StageDurations>,
 ) -> Response {
-    let may_see_paths = receipt.get_bundle().is_some_and(|saved| may_see_paths(caller, &saved.bundle));
     let receipt = if may_see_paths { receipt } else { receipt.without_paths() };
     let response = services.recent_proofs.build_response(&receipt, ReceiptForm::Standalone, durations);
     ([(header::CACHE_CONTROL, "no-store")], response).into_response()
@@ -148,7 +155,7 @@ fn build_response(
 async fn wait_for_upload(
     services: &Services,
     upload: &Upload,
-    caller: Option<&Caller>,
+    may_see_paths: bool,
     deadline: Instant,
 ) -> Option<Response> {
     let bundle = upload.bundle.get()?.upgrade()?;
@@ -157,7 +164,7 @@ async fn wait_for_upload(
     }
     let acceptance = upload.acceptance.get().and_then(|acceptance| sign_acceptance(services, *acceptance));
     let Json(mut body) = build_pending_body(upload.file_id, upload.get_progress(), acceptance);
-    let visible_bundle = if may_see_paths(caller, &bundle) { &bundle } else { &bundle.without_paths() };
+    let visible_bundle = if may_see_paths { &bundle } else { &bundle.without_paths() };
     body["bundle"] = json!(BundleDocument::from(visible_bundle));
     Some((StatusCode::ACCEPTED, Json(body)).into_response())
 }
@@ -173,7 +180,9 @@ pub(super) async fn get_bundle_receipt(
     // A restored failure has no size, and does not say whether it is a bundle's.
     let upload = uploads.into_iter().rfind(|upload| upload.bundle.get().is_some() || upload.size == 0);
     if let Some(upload) = &upload
-        && let Some(response) = wait_for_upload(&services, upload, caller.as_ref(), deadline).await
+        && let Some(bundle) = upload.bundle.get().and_then(Weak::upgrade)
+        && let has_paths = may_see_paths(&services, caller.as_ref(), &bundle).await
+        && let Some(response) = wait_for_upload(&services, upload, has_paths, deadline).await
     {
         return Ok(response);
     }
@@ -189,7 +198,11 @@ pub(super) async fn get_bundle_receipt(
             .map_err(|_| WireError::new(ErrorCode::UploadFailed, format!("the bundle failed at no charge: {error}")))?,
         (None, None) => Box::pin(fetch_receipt(&services, bundle_id, &headers)).await?,
     };
-    Ok(build_response(&services, receipt, caller.as_ref(), None))
+    let has_paths = match receipt.get_bundle() {
+        Some(saved) => may_see_paths(&services, caller.as_ref(), &saved.bundle).await,
+        None => false,
+    };
+    Ok(build_response(&services, receipt, has_paths, None))
 }
 
 /// Builds the receipt from the network. A gateway of the bundle's account also requires that its catalog lists it.

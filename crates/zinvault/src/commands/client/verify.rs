@@ -195,9 +195,9 @@ fn explain_receipt(receipt: &Receipt, findings: &str, arguments: &Arguments) -> 
     let document = receipt.to_plain().to_document(ReceiptForm::Compact);
     let ReceiptDocument { file_id, sha256, size, account_id, recorded_at, .. } = &document;
     let ReceiptDocument { network_id, block_height, confirmation_depth, replicas, .. } = &document;
-    let saved_at = format_timestamp(receipt.shared_proof().seal_time_ms());
+    let saved_at = format_timestamp(receipt.compute_saved_at_ms());
     let operators = replicas.iter().map(|replica| replica.operator_id.to_string()).collect::<Vec<_>>().join("\n      ");
-    let (mut price, mut expires_at_ms) = (receipt.entry().price, receipt.entry().expires_at_ms);
+    let (mut price, expires_at_ms) = (receipt.entry().price, receipt.compute_expires_at_ms());
     let (content, copies) = match receipt.get_bundle() {
         None => (
             format!(
@@ -213,8 +213,6 @@ fn explain_receipt(receipt: &Receipt, findings: &str, arguments: &Arguments) -> 
         ),
         Some(saved) => {
             price = saved.compute_price(receipt.entry());
-            expires_at_ms = saved.receipts.iter().map(|it| it.entry().expires_at_ms).fold(expires_at_ms, u64::min);
-            let saved_at_ms = saved.receipts.iter().chain([receipt]).map(|it| it.shared_proof().seal_time_ms()).max();
             (
                 format!(
                     "On {recorded_at}, the ledger recorded bundle {file_id}, which consists of the files with these \
@@ -222,9 +220,8 @@ fn explain_receipt(receipt: &Receipt, findings: &str, arguments: &Arguments) -> 
                     list_bundle_files(&saved.bundle)
                 ),
                 format!(
-                    "As of {}, three operators had recorded a sealed copy of each file.\
-                     \n  - Those blocks are final, and {confirmation_depth} more blocks were built on each.",
-                    format_timestamp(saved_at_ms.unwrap_or_default())
+                    "As of {saved_at}, three operators had recorded a sealed copy of each file.\
+                     \n  - Those blocks are final, and {confirmation_depth} more blocks were built on each."
                 ),
             )
         }
