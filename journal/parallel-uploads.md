@@ -42,6 +42,7 @@ The later stages took 2.0 to 2.2 s. [The manual](../docs/performance.md#real-pac
 One file of 1 GiB took 27.5 s by HTTP, on emulated links, with five operators of 4 cores and four rounds: 5.5 s for the spool, 13.7 s for the transfer, 6.5 s more for the sealing, and 1.8 s for the blocks.
 The slowest holder needs 13 s to seal it, and about 16 s of all its cores with the transfer. On holders of 2 cores without IFMA it had no receipt after 120 s, and was about 95% sealed after 140 s.
 Entry holders reached 390 to 630 MiB, probably because the emulated delay buffers 64 MiB for each of eight connections. The others stayed under 170 MiB.
+On four cores of a saturated machine, with one round, 250 MB took 10.4 s by HTTP, 10.5 s by S3 and 14.1 s by `put`, which sent its first byte after more than 2.3 s (once each).
 
 ## What stands in the way
 
