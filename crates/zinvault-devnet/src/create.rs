@@ -139,6 +139,7 @@ fn create_node(
         operator_id: None,
         http_listen: http.listen,
         private_listen: None,
+        bandwidth: Default::default(),
         p2p: PeerConfig::new(p2p.listen),
         storage: Default::default(),
         chain: Default::default(),

@@ -33,7 +33,7 @@ pub(crate) fn find_max_delayed_height(state: &State) -> Option<Height> {
 pub(crate) fn compute_window_bytes(state: &State, operator_id: &OperatorId) -> u64 {
     let window_ms = (state.parameters().time_unit_ms() / 5).saturating_mul(3);
     let window_ms = window_ms.max(state.pace().round_trip_ms.saturating_mul(MIN_WINDOW_ROUND_TRIPS));
-    state.get_operator(operator_id).map_or(0, |it| (it.profile.sealing_rate / 1000).saturating_mul(window_ms))
+    state.get_operator(operator_id).map_or(0, |it| (it.get_sealing_rate() / 1000).saturating_mul(window_ms))
 }
 
 /// Why a holder refuses a deal that the ledger would accept.

@@ -24,6 +24,8 @@ pub(crate) struct Context {
     /// The Unix time less the monotonic time, wrapping, as of the latest view.
     pub unix_offset_ms: u64,
     pub free_disk_bytes: u64,
+    /// The bytes a second of new copies that the node's bandwidth limit allows.
+    pub rate_limit: Option<u64>,
     /// How long the disk has recently taken for a sync.
     pub sync_ms: u64,
     /// How long a new filing would wait for the sealing threads.

@@ -64,6 +64,7 @@ impl Holder {
             unix_offset_ms: view.tip.state.timestamp_ms().wrapping_sub(now_ms),
             view,
             free_disk_bytes: 0,
+            rate_limit: None,
             sync_ms: 0,
             sealing_wait_ms: 0,
             is_withdrawn: false,
@@ -87,6 +88,12 @@ impl Holder {
             outbox: Outbox::default(),
             context,
         }
+    }
+
+    /// Makes the holder take new copies at no more than `bytes_per_second`, and none below `min_sealing_rate`.
+    pub fn with_rate_limit(mut self, bytes_per_second: Option<u64>) -> Self {
+        self.context.rate_limit = bytes_per_second;
+        self
     }
 
     /// Takes the engine's latest view, and the Unix time that corresponds to `now_ms`. Views may be skipped.
@@ -233,14 +240,20 @@ impl Holder {
     }
 }
 
-/// Tells the ledger when the operator can take no more replicas, and when it can again.
+/// Tells the ledger when the operator can take no more replicas, when it can again, and at what rate.
 pub(crate) fn report_disk_status(context: &Context, outbox: &mut Outbox) {
     let Some(operator) = context.tip().get_operator(&context.operator_id).filter(|_| context.view.is_synced()) else {
         return;
     };
     let (free_bytes, volume_bytes) = (context.free_disk_bytes, context.parameters().volume_bytes);
     let margin_bytes = if operator.is_disk_full { volume_bytes } else { volume_bytes / FULL_THRESHOLD_DIVISOR };
-    let is_full = context.is_withdrawn || free_bytes < operator.usage.backlog_bytes.saturating_add(margin_bytes);
+    let min_rate = context.parameters().min_sealing_rate;
+    let bytes_per_second = context.rate_limit.map(|rate| rate.max(min_rate));
+    if context.tip().rules().has_rate_limits && operator.get_rate_limit() != bytes_per_second {
+        outbox.push_record(OperatorAction::ReportRateLimit { bytes_per_second });
+    }
+    let is_withdrawn = context.is_withdrawn || context.rate_limit.is_some_and(|rate| rate < min_rate);
+    let is_full = is_withdrawn || free_bytes < operator.usage.backlog_bytes.saturating_add(margin_bytes);
     if is_full != operator.is_disk_full && outbox.push_record(OperatorAction::SetDiskFull(is_full)) {
         tracing::warn!(free_bytes, is_full, "reporting a change of the disk status to the ledger");
     }

@@ -34,7 +34,7 @@ define_reasons! {
     Maintenance: "maintenance", "the operator is in maintenance until its node restarts, or until `operator maintenance --end`";
     Suspended: "suspended", "the node missed a deadline; start it, and check its log and that its ports are reachable";
     HeartbeatLate: "heartbeat_late", "the node has not answered a request for a heartbeat, and will be suspended";
-    DiskFull: "disk_full", "the node reports that its disks are full, faulty or slow, or that its bandwidth limit is reached";
+    DiskFull: "disk_full", "the node reports that its disks are full, faulty or slow, or that its bandwidth limit is below the least sealing rate";
     CapacityInactive: "capacity_inactive", "the network admits new capacity gradually, and has admitted less than one volume of it so far";
     CapacityUsed: "capacity_used", "the declared capacity is used, except for the reserve for repairs; raise it with `operator update --capacity`";
     Probation: "probation", "the operator recently lost a copy or raised false alarms, so others are preferred for one audit period";

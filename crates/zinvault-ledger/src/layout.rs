@@ -236,6 +236,7 @@ define_layouts! {
             tested_sealing_rate: None,
             suspension_ms: 0,
             maintenance: None,
+            rate_limit: Default::default(),
             maintenance_refill_ms: 0,
             monthly_earnings: Default::default(),
             disruption_refill_ms: 0,
@@ -248,7 +249,7 @@ define_layouts! {
             rate_test,
             tested_sealing_rate,
             suspension_ms,
-            maintenance, maintenance_refill_ms, monthly_earnings,
+            maintenance, maintenance_refill_ms, monthly_earnings, rate_limit,
             declaration, placement,
         }
     }
@@ -427,6 +428,7 @@ define_unchanged! {
     crate::storage_estimate::LongTermEstimate,
     crate::storage_estimate::StorageEstimate,
     crate::maintenance::Maintenance,
+    crate::transition::RateLimit,
     crate::earnings::MonthlyEarnings,
     crate::operator::SlotFreeze,
     crate::operator::HeartbeatRequest,

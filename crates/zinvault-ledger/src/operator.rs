@@ -199,6 +199,9 @@ pub struct Operator {
     /// The ledger time at which the operator's budget for maintenance is full again.
     #[borsh(skip)]
     pub maintenance_refill_ms: u64,
+    #[borsh(skip)]
+    #[serde(skip)]
+    pub(crate) rate_limit: crate::transition::RateLimit,
     pub is_disk_full: bool,
     /// Set by proven fraud. None of the operator's copies counts again.
     pub is_expelled: bool,
@@ -283,6 +286,7 @@ impl Operator {
             is_suspended: false,
             suspension_ms: 0,
             maintenance: None,
+            rate_limit: Default::default(),
             maintenance_refill_ms: 0,
             monthly_earnings: Default::default(),
             is_disk_full: false,

@@ -330,6 +330,10 @@ pub enum OperatorAction {
     },
     /// Ends the maintenance window in which the node was restarted.
     EndMaintenance,
+    /// States the bytes a second of new copies that the node's bandwidth limit allows, or that it has no limit.
+    ReportRateLimit {
+        bytes_per_second: Option<u64>,
+    },
 }
 
 impl OperatorAction {

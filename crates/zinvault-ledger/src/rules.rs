@@ -90,6 +90,8 @@ define_rules! {
     pub(crate) rotates_draining_keys: bool = false => false => true;
     /// Whether an operator may announce a [`crate::maintenance::Maintenance`].
     pub has_maintenance: bool = false, version5 = true;
+    /// Whether a node may lower its sealing rate with [`crate::records::OperatorAction::ReportRateLimit`].
+    pub has_rate_limits: bool = false, version5 = true;
     /// Whether operators keep their [`crate::earnings::MonthlyEarnings`].
     pub(crate) counts_monthly_earnings: bool = false, version5 = true;
     /// Whether an account's first deposit also brings it the deposits that named its id as a key.

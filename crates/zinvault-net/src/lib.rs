@@ -10,6 +10,7 @@
 //! Every inbound queue is bounded for each peer and serves peers in turn, so a flooding peer delays only itself.
 
 mod address_book;
+pub mod bandwidth;
 mod coalescing_stream;
 mod config;
 mod counted_stream;

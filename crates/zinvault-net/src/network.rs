@@ -15,6 +15,7 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 use zinvault_ledger::crypto::{Keyring, PublicKey};
 
 use crate::address_book::AddressBook;
+use crate::bandwidth::{Bandwidth, Direction};
 use crate::config::Timing;
 use crate::faults::FaultInjector;
 use crate::inbox::Inbox;
@@ -40,6 +41,9 @@ pub struct NetworkStatistics {
     /// All bytes read from sockets, gossip duplicates included.
     pub received_bytes: AtomicU64,
     pub sent_bytes: AtomicU64,
+    /// The application adds the bytes of its HTTP clients, which count toward the bandwidth limits too.
+    pub http_received_bytes: AtomicU64,
+    pub http_sent_bytes: AtomicU64,
     /// Direct and gossip messages, without duplicates.
     pub received_message_count: AtomicU64,
     pub received_request_count: AtomicU64,
@@ -59,7 +63,8 @@ pub(crate) struct Shared {
     /// When each operator last had a responsive link, if that was within `silence_timeout`.
     pub contact_times: Mutex<HashMap<PublicKey, Instant>>,
     pub address_book: Mutex<AddressBook>,
-    pub statistics: NetworkStatistics,
+    pub statistics: Arc<NetworkStatistics>,
+    pub bandwidth: Bandwidth,
     /// The bytes of all gossip that this node has published or accepted for relaying.
     pub offered_gossip_bytes: Arc<AtomicU64>,
     /// A dial has failed the handshake of this network, and no connection has been made since.
@@ -153,12 +158,14 @@ impl Network {
         let keypair = Keypair::ed25519_from_bytes(keyring.transport_secret()).expect("the secret has 32 bytes");
         let noise = noise::Config::new(&keypair).expect("an Ed25519 key can sign");
         let data_handle = data_runtime.handle().clone();
+        let statistics = Arc::new(NetworkStatistics::default());
         let shared = Arc::new(Shared {
             timing,
             links: RwLock::default(),
             contact_times: Mutex::default(),
             address_book: Mutex::new(AddressBook::new(local_key, timing)),
-            statistics: NetworkStatistics::default(),
+            bandwidth: Bandwidth::new(statistics.clone()),
+            statistics,
             offered_gossip_bytes: Arc::default(),
             has_foreign_peers: AtomicBool::new(false),
             faults: config.faults.clone().map(FaultInjector::start),
@@ -195,6 +202,11 @@ impl Network {
         &self.shared.statistics
     }
 
+    /// Returns the limits on the node's traffic.
+    pub fn bandwidth(&self) -> &Bandwidth {
+        &self.shared.bandwidth
+    }
+
     /// Gossips `body`. Bytes that were published or received during the last few seconds are not sent again.
     pub fn publish(&self, topic: Topic, body: Vec<u8>) {
         self.shared.count_outbound_message(self.commands.try_send(Command::Publish(topic, body)).is_ok());
@@ -211,7 +223,8 @@ impl Network {
         self.shared.count_outbound_message(is_queued);
     }
 
-    /// Sends a request, dialing `peer` if necessary. `timeout` includes the dial, which takes two round trips more.
+    /// Sends a request, dialing `peer` if necessary. `timeout` includes the dial, which takes two round trips more,
+    /// and excludes the waits for this node's own bandwidth limits.
     pub async fn request(
         &self,
         peer: PublicKey,
@@ -223,9 +236,12 @@ impl Network {
         if body.len() > MAX_BODY_LENGTH {
             return Err(RequestError::TooLong { length: body.len() });
         }
+        self.shared.bandwidth.wait_for_message(Direction::Outbound, protocol, body.len()).await;
         let exchange =
             async { self.obtain_link(peer).await.ok_or(RequestError::Unreachable)?.request(protocol, body).await };
-        tokio::time::timeout(timeout, exchange).await.unwrap_or(Err(RequestError::Timeout))
+        let response = tokio::time::timeout(timeout, exchange).await.unwrap_or(Err(RequestError::Timeout))?;
+        self.shared.bandwidth.wait_for_message(Direction::Inbound, protocol, response.len()).await;
+        Ok(response)
     }
 
     async fn obtain_link(&self, peer: PublicKey) -> Option<Arc<Link>> {

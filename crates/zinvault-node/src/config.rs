@@ -40,6 +40,8 @@ pub struct NodeConfig {
     pub storage: StorageConfig,
     #[serde(default)]
     pub threads: ThreadConfig,
+    #[serde(default, skip_serializing_if = "BandwidthConfig::is_unlimited")]
+    pub bandwidth: BandwidthConfig,
     /// Link delays and partitions. Only `zinvault devnet` writes this section.
     pub devnet: Option<FaultConfig>,
 }
@@ -136,6 +138,45 @@ impl Default for StorageConfig {
             retained_block_count: const { NonZeroU64::new(4320).unwrap() },
             header_copy_count: const { std::num::NonZeroUsize::new(16).unwrap() },
         }
+    }
+}
+
+/// The `[bandwidth]` section. Each limit covers peers and HTTP clients together.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct BandwidthConfig {
+    pub send_bytes_per_second: Option<NonZeroU64>,
+    pub receive_bytes_per_second: Option<NonZeroU64>,
+}
+
+impl BandwidthConfig {
+    /// Below it, catching up with the chain would never end.
+    const MIN_BYTES_PER_SECOND: u64 = 250_000;
+    /// The rest of each limit is for blocks, votes, audits and proofs.
+    const FILE_DATA_PERCENT: u64 = 75;
+    /// A holder passes each upload on to up to this many other operators.
+    const SENT_COPY_COUNT: u64 = 2;
+
+    fn is_unlimited(&self) -> bool {
+        *self == Self::default()
+    }
+
+    pub(crate) fn check_limits(&self) -> anyhow::Result<()> {
+        for (name, limit) in [("send", self.send_bytes_per_second), ("receive", self.receive_bytes_per_second)] {
+            let (limit, min_limit) = (limit.map_or(u64::MAX, NonZeroU64::get), Self::MIN_BYTES_PER_SECOND);
+            anyhow::ensure!(
+                limit >= min_limit,
+                "bandwidth.{name}_bytes_per_second is {limit}, expected at least {min_limit}"
+            );
+        }
+        Ok(())
+    }
+
+    /// Computes the bytes a second of new copies that the limits allow.
+    pub(crate) fn compute_work_rate(&self) -> Option<u64> {
+        let send_rate = self.send_bytes_per_second.map(|limit| limit.get() / Self::SENT_COPY_COUNT);
+        let rate = send_rate.into_iter().chain(self.receive_bytes_per_second.map(NonZeroU64::get)).min()?;
+        Some(rate / 100 * Self::FILE_DATA_PERCENT)
     }
 }
 

@@ -22,7 +22,8 @@ const PROGRESS_QUEUE_LENGTH: usize = 64;
 /// Creates the holder, which does nothing until [`spawn`].
 pub(crate) fn create_holder(context: &NodeContext, operator_id: OperatorId) -> Arc<HolderHandle> {
     let config = HolderConfig { operator_id, signer: Box::new(context.keyring.clone()), secret_seed: rand::random() };
-    Arc::new(HolderHandle::new(Holder::new(0, config, context.chain.get_view())))
+    let rate_limit = context.config.bandwidth.compute_work_rate();
+    Arc::new(HolderHandle::new(Holder::new(0, config, context.chain.get_view()).with_rate_limit(rate_limit)))
 }
 
 pub(crate) fn spawn(

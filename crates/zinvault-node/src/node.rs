@@ -11,13 +11,14 @@ use zinvault_config::key_file::read_key_file;
 use zinvault_http::bind_listener;
 use zinvault_ledger::genesis::Genesis;
 use zinvault_ledger::ids::{NetworkId, OperatorId};
+use zinvault_net::bandwidth::Direction;
 use zinvault_net::{Network, NetworkConfig, Topic};
 use zinvault_store::chain::ChainStore;
 use zinvault_store::replica::{DEFAULT_CACHE_BYTES, ReplicaStoreConfig};
 use zinvault_store::staging::StagingStore;
 
 use crate::catalog::Catalog;
-use crate::config::{NodeConfig, Role};
+use crate::config::{BandwidthConfig, NodeConfig, Role};
 use crate::data_directory::{lock_data_directory, open_own_replicas};
 use crate::http::serve_http;
 use crate::keys::check_mark_directory;
@@ -39,12 +40,19 @@ impl Node {
         let network_id = genesis.compute_network_id();
         let keyring = read_key_file(&config.key_file)?;
         crate::data_upgrade::check_stored_version(&mut config, &genesis)?;
+        config.bandwidth.check_limits()?;
         check_mark_directory(&config)?;
         let mount_record_path = config.get_key_record_path(&config.key_file, "mount");
         let locks = [lock_data_directory(&config.data_dir, &mount_record_path)?, lock_key_file(&config.key_file)?];
         let bind = |address| bind_listener(address).with_context(|| format!("cannot listen for HTTP on {address}"));
         let (listener, private_listener) = (bind(config.http_listen)?, config.private_listen.map(bind).transpose()?);
         let (network, network_service) = Network::start(build_network_config(&config, &genesis, network_id), &keyring)?;
+        let BandwidthConfig { send_bytes_per_second, receive_bytes_per_second } = config.bandwidth;
+        for (direction, limit) in
+            [(Direction::Outbound, send_bytes_per_second), (Direction::Inbound, receive_bytes_per_second)]
+        {
+            limit.into_iter().for_each(|limit| network.bandwidth().set_limit(direction, limit));
+        }
 
         let derived_id = OperatorId::from_first_key(&keyring.public_key());
         let operator_id = (config.role == Role::Operator).then(|| config.operator_id.unwrap_or(derived_id));
@@ -101,7 +109,10 @@ impl Node {
         restored_chain.start(context)?;
         let router = crate::http::add_monitoring(context, services::start_services(context)?, private_listener);
         let router = crate::http::add_archive_room_header(router, context.clone());
-        context.spawn_service("http", serve_http(listener, router, network_id, context.config.devnet.clone()));
+        context.spawn_service(
+            "http",
+            serve_http(listener, router, network_id, context.network.clone(), context.config.devnet.clone()),
+        );
         let (p2p_address, operator_id) = (context.network.listen_address(), operator_id.map(tracing::field::display));
         tracing::info!(%network_id, operator_id, %http_address, %p2p_address, "node started");
         Ok(node)
@@ -119,6 +130,7 @@ impl Node {
         );
         config.list_disks()?;
         crate::data_upgrade::check_stored_version(&mut config, &genesis)?;
+        config.bandwidth.check_limits()?;
         check_mark_directory(&config)?;
         chain::check_no_conflict(&config)
     }

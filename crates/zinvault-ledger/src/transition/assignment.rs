@@ -142,7 +142,7 @@ impl Transition<'_> {
             frozen_slot_count: operator.freeze.count_slots(self.now_ms()),
             backlog_bytes: operator.usage.backlog_bytes,
             repair_bytes: self.state.get_repair_bytes(&operator.id),
-            sealing_rate: operator.profile.sealing_rate,
+            sealing_rate: operator.get_sealing_rate(),
             must_resume: operator.must_resume(),
             domains: self.get_failure_domains(operator),
             draw_balances: operator.placement.draw_balances.into(),

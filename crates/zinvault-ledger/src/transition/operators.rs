@@ -57,6 +57,9 @@ impl Transition<'_> {
                 self.apply_salvage_record(operator_id, record, prefix_proof.as_ref(), signing_height)?
             }
             OperatorAction::Resume => self.apply_resume(operator_id, signing_height)?,
+            OperatorAction::ReportRateLimit { bytes_per_second } => {
+                self.apply_rate_limit(&operator_id, bytes_per_second, signing_height)?
+            }
             OperatorAction::EndMaintenance => self.apply_maintenance_end(operator_id, signing_height)?,
             OperatorAction::RequestHeartbeats(ref operator_ids) => {
                 self.apply_heartbeat_requests(&operator_id, operator_ids, signing_height)?;

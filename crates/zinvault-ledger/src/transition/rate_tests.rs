@@ -38,7 +38,7 @@ impl RateTest {
 impl Operator {
     /// Returns the sealing rate that counts for the archive's limit: the declared one, unless a test has shown less.
     pub fn get_counted_sealing_rate(&self) -> u64 {
-        self.tested_sealing_rate.unwrap_or(u64::MAX).min(self.profile.sealing_rate)
+        self.tested_sealing_rate.unwrap_or(u64::MAX).min(self.get_sealing_rate())
     }
 }
 

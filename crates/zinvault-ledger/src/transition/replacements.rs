@@ -77,7 +77,7 @@ impl Transition<'_> {
         let parameters = self.parameters;
         let founder_bytes = u64::from(operator.has_founder_weight) * parameters.compute_founder_weight() * CHUNK_BYTES;
         let work_bytes = (operator.count_work_bytes() + founder_bytes).min(operator.active_capacity_bytes);
-        let declared_bytes = multiply_divide(operator.profile.sealing_rate, parameters.repair_backlog_ms, 1_000);
+        let declared_bytes = multiply_divide(operator.get_sealing_rate(), parameters.repair_backlog_ms, 1_000);
         declared_bytes.clamp(1, (work_bytes / WINDOW_WORK_DIVISOR).max(parameters.volume_bytes))
     }
 

@@ -12,6 +12,7 @@ use crate::chunk_proof::ReplicaVersion;
 use crate::ids::{CHUNK_BYTES, OperatorId, VolumeId};
 use crate::random::RandomStream;
 use crate::standby::{Standby, StandbyStatus};
+use crate::upload_order::TARGET_VOLUME_RATE;
 
 /// An operator gets no background copy while it has this many incomplete standby copies.
 const MAX_INCOMPLETE_COPIES: usize = 2;
@@ -72,6 +73,10 @@ impl Transition<'_> {
         // In a small network, a standby that has lost its disk starts again.
         prefer_candidates(&mut choices, 1, |candidate| volume.find_standby(&candidate.id).is_none());
         prefer_candidates(&mut choices, 1, |candidate| !candidate.is_unreliable && !candidate.must_resume);
+        // Uploads are admitted at their holders' rates, so a standby with a lower limit would only lapse.
+        let is_limited =
+            |it: &Candidate| self.get_operator(&it.id).get_rate_limit().is_some_and(|it| it < TARGET_VOLUME_RATE);
+        prefer_candidates(&mut choices, 1, |candidate| !volume.is_open() || !is_limited(candidate));
         // A stream of its own, so that a lapse cannot shift the draws of holders.
         let seed = (self.state.network_id(), volume_id, volume.standbys.assignment_count);
         let drawn_id = self.draw_with_stream(RandomStream::new("standby", &seed), &choices, u64::MAX)?;

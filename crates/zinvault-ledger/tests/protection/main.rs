@@ -9,6 +9,7 @@ mod groups;
 mod maintenance;
 mod placement;
 mod random_faults;
+mod rate_limits;
 mod replacements;
 mod sweeps;
 mod wide_groups;

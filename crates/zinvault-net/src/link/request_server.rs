@@ -12,6 +12,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use super::Link;
 use super::data::{FrameKind, MAX_SHORT_FRAME_LENGTH};
 use super::frame::{FrameReceiver, FrameSender, QueuedFrame, compute_cost, read_frame, write_frames};
+use crate::bandwidth::Direction;
 use crate::{InboundRequest, MAX_BODY_LENGTH, Protocol};
 
 /// Set in a response's tag when the request was refused.
@@ -74,7 +75,7 @@ impl RequestServer {
         if let Ok(permit) = self.open_requests.clone().try_acquire_owned()
             && let Ok(queue_permit) = self.queued_bytes.clone().try_acquire_many_owned(body.len() as u32)
         {
-            let responder = self.build_responder(link, request_id, permit);
+            let responder = self.build_responder(link, request_id, body.len(), permit);
             link.shared.deliver_request(
                 self.protocol,
                 InboundRequest { peer: link.peer, body, responder },
@@ -90,7 +91,7 @@ impl RequestServer {
             link.shared.count_dropped_inbound();
             let permit = self.refusals.clone().try_acquire_owned();
             let permit = permit.map_err(|_| io::Error::other("the peer does not read the refusals of its requests"))?;
-            drop(self.build_responder(link, request_id, permit));
+            drop(self.build_responder(link, request_id, body.len(), permit));
             return Ok(());
         };
         let (server, link) = (self.clone(), link.clone());
@@ -107,13 +108,25 @@ impl RequestServer {
 
     async fn deliver_request(&self, link: &Arc<Link>, request_id: u64, body: Bytes, permit: OwnedSemaphorePermit) {
         let queue_permit = self.queued_bytes.clone().acquire_many_owned(body.len() as u32).await;
-        let request =
-            InboundRequest { peer: link.peer, body, responder: self.build_responder(link, request_id, permit) };
+        let responder = self.build_responder(link, request_id, body.len(), permit);
+        let request = InboundRequest { peer: link.peer, body, responder };
         link.shared.deliver_request(self.protocol, request, queue_permit.expect("the semaphore is never closed"));
     }
 
-    fn build_responder(&self, link: &Arc<Link>, request_id: u64, permit: OwnedSemaphorePermit) -> Responder {
-        Responder { link: Arc::downgrade(link), protocol: self.protocol, request_id, permit: Some(permit) }
+    fn build_responder(
+        &self,
+        link: &Arc<Link>,
+        request_id: u64,
+        request_length: usize,
+        permit: OwnedSemaphorePermit,
+    ) -> Responder {
+        Responder {
+            link: Arc::downgrade(link),
+            protocol: self.protocol,
+            request_id,
+            request_length,
+            permit: Some(permit),
+        }
     }
 }
 
@@ -123,6 +136,7 @@ pub struct Responder {
     link: Weak<Link>,
     protocol: Protocol,
     request_id: u64,
+    request_length: usize,
     permit: Option<OwnedSemaphorePermit>,
 }
 
@@ -137,13 +151,27 @@ impl Responder {
         }
     }
 
+    /// A response also waits until the request's bytes are within the inbound limit, which slows its sender.
     fn queue_frame(&mut self, tag: u64, body: Bytes) {
-        if let Some(permit) = self.permit.take()
-            && let Some(link) = self.link.upgrade()
+        let Some((permit, link)) = self.permit.take().zip(self.link.upgrade()) else { return };
+        let (protocol, lengths) =
+            (self.protocol, [(Direction::Inbound, self.request_length), (Direction::Outbound, body.len())]);
+        let route_frame = move |link: &Arc<Link>| {
+            let stream = &link.get_request_server(protocol).responses;
+            link.route_frame(FrameKind::Response(protocol), QueuedFrame { tag, body, _permit: permit }, stream);
+        };
+        if lengths
+            .iter()
+            .all(|&(direction, length)| link.shared.bandwidth.find_message_class(direction, protocol, length).is_none())
         {
-            let stream = &link.get_request_server(self.protocol).responses;
-            link.route_frame(FrameKind::Response(self.protocol), QueuedFrame { tag, body, _permit: permit }, stream);
+            return route_frame(&link);
         }
+        link.runtime.clone().spawn(link.closed.clone().run_until_cancelled_owned(async move {
+            for (direction, length) in lengths {
+                link.shared.bandwidth.wait_for_message(direction, protocol, length).await;
+            }
+            route_frame(&link);
+        }));
     }
 }
 

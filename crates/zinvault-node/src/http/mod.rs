@@ -1,6 +1,7 @@
 //! The HTTP server, and the routes that need only the chain.
 
 pub(crate) mod arrivals;
+mod bandwidth;
 mod blocks;
 mod client_delay;
 mod status;
@@ -17,6 +18,7 @@ use tokio::net::TcpListener;
 use zinvault_config::fit_to_file_limit;
 use zinvault_http::{HttpServer, MeteredSocket, RouterExt, check_body_fields};
 use zinvault_ledger::ids::NetworkId;
+use zinvault_net::Network;
 use zinvault_net::faults::FaultConfig;
 use zinvault_wire::{
     ErrorCode, NETWORK_HEADER, STATUS_PATH, SubmitRequest, UploadOrder, UploadOrderRequest, WireError,
@@ -33,17 +35,21 @@ pub(crate) async fn serve_http(
     listener: TcpListener,
     router: Router,
     network_id: NetworkId,
+    network: Network,
     faults: Option<FaultConfig>,
 ) -> anyhow::Result<()> {
     let server = HttpServer::new(fit_to_file_limit(MAX_CONNECTION_COUNT, 4));
     let headers = [(NETWORK_HEADER, HeaderValue::try_from(network_id.to_string())?)];
     let add_headers = move |response: Response| std::future::ready((headers.clone(), response));
-    let router = router.layer(map_request(check_body_fields)).layer(map_response(add_headers));
+    let router = bandwidth::add_limits(router.layer(map_request(check_body_fields)), network.bandwidth());
+    let router = router.layer(map_response(add_headers));
+    let count_bytes = |socket| bandwidth::CountedSocket { socket, network: network.clone() };
     let Some(faults) = faults.filter(|faults| faults.client_delay_ms.is_some()) else {
-        match server.serve(&listener, router).await {}
+        match server.serve_with_handshake(&listener, router, |socket| std::future::ready(Ok(count_bytes(socket)))).await {}
     };
     let delay_socket = |socket: MeteredSocket| {
         let delay = socket.get_peer_address().map(|address| faults.compute_client_delay(address.ip()));
+        let socket = count_bytes(socket);
         async move { Ok(client_delay::delay_socket(socket, delay?).await) }
     };
     match server.serve_with_handshake(&listener, router, delay_socket).await {}

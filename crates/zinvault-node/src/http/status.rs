@@ -7,11 +7,13 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
+use prometheus_client::metrics::family::Family;
 use serde::Serialize;
 use zinvault_consensus::NodeFault;
 use zinvault_ledger::ids::{Height, NetworkId, OperatorId};
 use zinvault_ledger::standby::ProtectionCounts;
 use zinvault_net::NetworkStatistics;
+use zinvault_net::bandwidth::{Direction, TrafficClass};
 use zinvault_seal::Hash;
 
 use crate::NodeContext;
@@ -124,7 +126,9 @@ pub(super) async fn get_status(State(context): State<Arc<NodeContext>>) -> Json<
 
 type SelectCounter = fn(&NetworkStatistics) -> &AtomicU64;
 
-const NETWORK_COUNTERS: [(&str, &str, SelectCounter); 8] = [
+const NETWORK_COUNTERS: [(&str, &str, SelectCounter); 10] = [
+    ("http_received_bytes", "Bytes read from HTTP clients' sockets", |statistics| &statistics.http_received_bytes),
+    ("http_sent_bytes", "Bytes written to HTTP clients' sockets", |statistics| &statistics.http_sent_bytes),
     ("p2p_received_messages", "Direct and gossip messages", |statistics| &statistics.received_message_count),
     ("p2p_received_bytes", "Bytes read from peers' sockets", |statistics| &statistics.received_bytes),
     ("p2p_sent_bytes", "Bytes written to peers' sockets", |statistics| &statistics.sent_bytes),
@@ -138,6 +142,8 @@ const NETWORK_COUNTERS: [(&str, &str, SelectCounter); 8] = [
 /// Copies of the network layer's counters, refreshed at each scrape.
 pub(super) struct NetworkMetrics {
     peer_count: Gauge,
+    /// Only for the directions that have a limit.
+    waiting_bytes: Family<[(&'static str, &'static str); 2], Gauge>,
     counters: [(Counter, SelectCounter); NETWORK_COUNTERS.len()],
 }
 
@@ -145,6 +151,11 @@ impl NetworkMetrics {
     pub fn register(metrics: &Metrics) -> Self {
         Self {
             peer_count: metrics.register_gauge("peers", "Responsive peers"),
+            waiting_bytes: metrics.register_metric(
+                "bandwidth_waiting_bytes",
+                "Bytes that wait for a bandwidth limit",
+                Family::default(),
+            ),
             counters: NETWORK_COUNTERS.map(|(name, help, select)| (metrics.register_counter(name, help), select)),
         }
     }
@@ -155,6 +166,15 @@ pub(super) async fn get_metrics(
     metrics: Arc<NetworkMetrics>,
 ) -> impl IntoResponse {
     metrics.peer_count.set(context.network.list_peers().len() as i64);
+    let bandwidth = context.network.bandwidth();
+    for (direction, name) in [(Direction::Outbound, "send"), (Direction::Inbound, "receive")] {
+        let classes =
+            [(TrafficClass::Upload, "upload"), (TrafficClass::Repair, "repair"), (TrafficClass::PublicRead, "read")];
+        for (class, class_name) in classes.into_iter().filter(|_| bandwidth.is_limited(direction)) {
+            let gauge = metrics.waiting_bytes.get_or_create(&[("direction", name), ("class", class_name)]);
+            gauge.set(bandwidth.count_waiting_bytes(direction, class) as i64);
+        }
+    }
     for (counter, select) in &metrics.counters {
         counter.inner().fetch_max(select(context.network.statistics()).load(Ordering::Relaxed), Ordering::Relaxed);
     }

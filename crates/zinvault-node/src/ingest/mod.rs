@@ -99,9 +99,10 @@ impl Ingest {
         self.get_request_timeout() + Duration::from_secs(byte_count as u64 / MIN_PEER_BYTES_PER_SECOND)
     }
 
-    /// Calls the holder, after giving it the current wait of the sealing threads.
+    /// Calls the holder, after giving it the current wait for the bandwidth limit and the sealing threads.
     fn call_holder<T>(&self, call: impl FnOnce(zinvault_holder::ingest::Ingest) -> T) -> T {
-        let wait_ms = self.sealer.estimate_wait_ms();
+        let link_wait_ms = self.context.network.bandwidth().estimate_upload_wait().as_millis() as u64;
+        let wait_ms = self.sealer.estimate_wait_ms() + link_wait_ms;
         self.holder.call_ingest(|mut holder| {
             holder.set_sealing_wait(wait_ms);
             call(holder)

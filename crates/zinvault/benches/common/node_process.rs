@@ -54,6 +54,7 @@ impl NodeProcess {
             operator_id: None,
             http_listen,
             private_listen: None,
+            bandwidth: Default::default(),
             p2p: PeerConfig {
                 bootstrap: bootstrap.into_iter().map(|address| address.to_string()).collect(),
                 ..PeerConfig::new(p2p_listen)

@@ -3,6 +3,7 @@
 mod archive_limit;
 mod bad_input;
 mod bags;
+mod bandwidth;
 mod bundles;
 mod catalog;
 mod chain;

@@ -89,6 +89,7 @@ impl Roster {
             ("p2p_address", json!(operator.profile.p2p_address)),
             ("url", json!(operator.profile.url)),
             ("sealing_rate", json!(operator.profile.sealing_rate)),
+            ("limited_sealing_rate", json!(operator.get_rate_limit())),
             ("tested_sealing_rate", json!(operator.tested_sealing_rate)),
             ("capacity_bytes", json!(operator.profile.capacity_bytes)),
             ("active_capacity_bytes", json!(operator.active_capacity_bytes)),
