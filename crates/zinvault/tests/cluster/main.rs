@@ -32,6 +32,7 @@ mod lost_quorum;
 mod money;
 mod names;
 mod openapi;
+mod operator_life;
 mod parity;
 mod partition;
 mod placement;

@@ -100,7 +100,7 @@ impl Devnet {
         wait_until("the gateway answers", Duration::from_secs(30), || self.build_get("/v1/status").send().is_ok());
     }
 
-    fn wait_until_closed(&self, process: &ProcessInfo) {
+    pub fn wait_until_closed(&self, process: &ProcessInfo) {
         // A killed process closes its socket before it releases the lock on its `data_dir`.
         let is_closed =
             || has_exited(process) && self.http.get(&process.url).send().is_err_and(|error| error.is_connect());

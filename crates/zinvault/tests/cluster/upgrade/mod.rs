@@ -1,6 +1,6 @@
 //! A network changes its parameters and its protocol version.
 
-mod load;
+pub mod load;
 mod office;
 mod offline;
 mod protected_files;
