@@ -37,8 +37,9 @@ pub(crate) struct SavedFile {
 pub(crate) async fn describe_files(view: &View, files: &[SavedFile], is_revision: bool) -> Change {
     let (mut change, mut root_names, mut origins) = (Change::default(), HashSet::new(), HashSet::new());
     for SavedFile { deal, path, local_file, root, expired_deal } in files {
+        // A new deal repeats the expired one in any case, since the record that lists that may be about to expire.
         if let Some(expired_deal) = expired_deal
-            && !view.has_deal(expired_deal).await
+            && !(view.has_deal(expired_deal).await && view.has_deal(deal).await)
         {
             change.add_deal(expired_deal);
         }

@@ -231,7 +231,9 @@ fn is_history_complete_after_lapse(client_index: usize) -> bool {
     run_as_first_client(devnet, "put land");
     let config = &devnet.cluster.clients[client_index].config;
     let output = build_client_command(devnet, config, &format!("history {file_id}")).output().unwrap();
-    parse_success(output)[0]["is_complete"].as_bool().unwrap()
+    let history = parse_success(output).remove(0);
+    println!("the deals are {}", history["deals"]);
+    history["is_complete"].as_bool().unwrap()
 }
 
 #[test]
