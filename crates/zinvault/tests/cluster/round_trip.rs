@@ -109,6 +109,16 @@ fn lone_upload_on_an_idle_network_gets_a_receipt_and_blocks_slow_again() {
     let saves_file =
         |&height: &u64| get_block(height)["records"].as_array().unwrap().iter().any(|it| it["type"] == "saved");
     let saved_height = (height..=devnet.get_tip_height(0)).find(saves_file).unwrap();
-    let list_records = || devnet.list_records().into_iter().map(|it| format!("{} {}", it["height"], it["type"]));
-    assert!(is_idle_after(saved_height + 7), "{}", Vec::from_iter(list_records()).join(", "));
+    // A busy machine makes holders suspect each other, and the records of that must be confirmed too.
+    let (mut last_record_height, mut height) = (saved_height, saved_height);
+    while height < last_record_height + 8 {
+        height += 1;
+        if get_block(height)["records"] != serde_json::json!([]) {
+            last_record_height = height;
+        }
+        assert!(last_record_height < saved_height + 100, "the chain has new records without any upload");
+    }
+    let records = devnet.list_records();
+    let has_suspected_operator = records.iter().any(|record| record["type"] == "heartbeat_requested");
+    assert!(is_idle_after(if has_suspected_operator { last_record_height } else { saved_height } + 7), "{records:?}");
 }

@@ -105,11 +105,12 @@ impl Devnet {
 
     /// Lists the records in the blocks of the first node.
     pub fn list_records(&self) -> Vec<Value> {
-        let is_running = |index: &usize| self.get_node_json(*index, "/v1/status").is_some();
-        let index = (0..self.cluster.nodes.len()).find(is_running).expect("a node is running");
-        let blocks =
-            (1..=self.get_tip_height(index)).map(|height| self.get_node_json(index, &format!("/v1/blocks/{height}")));
-        blocks.flat_map(|block| block.unwrap()["records"].as_array().unwrap().clone()).collect()
+        let fetch_blocks = |index| {
+            let tip_height = self.get_node_json(index, "/v1/status")?["tip_height"].as_u64()?;
+            (1..=tip_height).map(|height| self.get_node_json(index, &format!("/v1/blocks/{height}"))).collect()
+        };
+        let blocks: Vec<Value> = (0..self.cluster.nodes.len()).find_map(fetch_blocks).expect("a node has all blocks");
+        blocks.iter().flat_map(|block| block["records"].as_array().unwrap().clone()).collect()
     }
 
     /// Sums the prices of the account's catalog entries that no block has released.

@@ -59,15 +59,27 @@ fn group_with_a_lost_withheld_volume_reveals_nothing_and_serves_its_public_files
     let mut devnet = Devnet::start("--operators 13 --set volume_bytes=200000 --set parity_wait_ms=3000");
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
     let outsider = Outsider::start(&devnet, &runtime);
-    let contents = Vec::from_iter((0..4).map(|seed| generate_content(seed, 250_000)));
-    let receipts = Vec::from_iter(contents.iter().map(|content| devnet.save_file(content)));
-    let volume_ids = Vec::from_iter(receipts.iter().map(|receipt| receipt["volume_id"].as_u64().unwrap() as u32));
-    let get_group_id = |index: usize| Some(fetch_volume(&devnet, volume_ids[index]).parity.coverage?.group_id);
-    let find_neighbour = || (1..4).find(|&index| get_group_id(0).is_some() && get_group_id(index) == get_group_id(0));
-    let public_index = poll_until(devnet.get_intervals(120), find_neighbour).expect("no group has two of the files");
-    let shard = fetch_volume(&devnet, get_group_id(0).unwrap());
+    let get_volume_id = |receipt: &serde_json::Value| receipt["volume_id"].as_u64().unwrap() as u32;
+    let get_group_id = |receipt: &_| Some(fetch_volume(&devnet, get_volume_id(receipt)).parity.coverage?.group_id);
+    // Which volumes share a group depends on their holders and on when they close.
+    let (mut files, mut indices_by_group) = (Vec::new(), std::collections::BTreeMap::new());
+    let (group_id, pair) = 'search: loop {
+        let first_index = files.len();
+        assert!(first_index < 16, "no group has two of the files");
+        let contents = (first_index..first_index + 4).map(|seed| generate_content(seed as u64, 250_000));
+        files.extend(contents.map(|content| (devnet.save_file(&content), content)));
+        for (index, (receipt, _)) in files.iter().enumerate().skip(first_index) {
+            let group_id =
+                poll_until(devnet.get_intervals(120), || get_group_id(receipt)).expect("a group has the file");
+            if let Some(other_index) = indices_by_group.insert(group_id, index) {
+                break 'search (group_id, [other_index, index]);
+            }
+        }
+    };
+    let (receipts, contents): (Vec<_>, Vec<_>) = pair.map(|index| files[index].clone()).into_iter().unzip();
+    let shard = fetch_volume(&devnet, group_id);
     let (holders, file_id) = (devnet.list_holders(&receipts[0]), compute_file_id(&contents[0]));
-    let file = locate_file(&devnet, holders[0], volume_ids[0], file_id.parse().unwrap());
+    let file = locate_file(&devnet, holders[0], get_volume_id(&receipts[0]), file_id.parse().unwrap());
     let shard =
         Target { file_id: shard.parity.shard.unwrap().entry.file_id, volume_id: shard.id, deal_index: 0, ..file };
     wait_until("the standbys have ended", devnet.get_intervals(90), || devnet.get_standbys(&file_id).is_empty());
@@ -85,8 +97,8 @@ fn group_with_a_lost_withheld_volume_reveals_nothing_and_serves_its_public_files
     wait_until("the holders are back", devnet.get_intervals(60), || {
         holders.iter().all(|&index| get_read_status(&devnet, index, &contents[0]) == 451)
     });
-    devnet.kill_nodes(&devnet.list_holders(&receipts[public_index]));
-    assert_eq!(list_read_statuses(&devnet, &contents[public_index]), [200; 3]);
+    devnet.kill_nodes(&devnet.list_holders(&receipts[1]));
+    assert_eq!(list_read_statuses(&devnet, &contents[1]), [200; 3]);
 }
 
 #[test]
