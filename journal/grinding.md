@@ -19,3 +19,32 @@ had received the better one. A coalition thus wins more than its share of the he
 removes the choice, and the lottery with it.
 
 Version 5 has that challenge, and bounds the tickets among which a witness can choose. See [blocks as fast as they travel](self-clocked-blocks.md#the-adversary).
+
+## The contents of a block
+
+With that challenge, a producer that colludes with its witness knows the next one before it chooses its block's contents. Anything in them that changes a ticket, or the count that scales its score, is a second draw.
+A seal record did: in a ledger test it raised one holder's wins from 58 to 105 of 400.
+
+| choice in the block | effect on the child's lottery | now |
+| --- | --- | --- |
+| A holder's early seal record, or a report that releases the parent's deals | Removed upload tickets, which rescaled the others | Voids them, but they still count |
+| A loss report, a first saved file, or a timestamp that ends a refresh job | Another window | The new job starts one block later |
+| Its own deals; its timestamp as the length of the windows | New tickets | Delayed by a block, as before |
+| A withholding order, or its end | Voids tickets of the account's own files, which still count | Unchanged. The account can withhold those files at any time, so the challenge tells it nothing useful |
+| Delay reports | Scale every delay alike | No score changes |
+| Records in the block that fixes the next weights | Move the boundaries of the witness schedule slightly | Unchanged, since a draw scales a fraction |
+| The block that gives a voter without a job its first founding copy, or changes a parameter | One more draw, once | Unchanged |
+
+Voiding the ticket and lowering the count, or leaving an operator without a ticket for one block, would have been simpler. The first is the fault itself, and the second stops a network whose few jobs end together.
+So the state carries the parent's appends and the chosen jobs. A ticket may thus come from a volume that the tip has just removed.
+
+The simulator's grinder now also tries each member's early record and a late timestamp. With a fifth of the weight on 30 nodes, `--max-delay-ms 200 --uploads-per-minute 300 --set upload_ticket_limit=4`:
+
+| | seeds; blocks | share, with its standard error over seeds |
+| --- | --- | --- |
+| before, independent links | 16; 16,760 | 29.6% ± 0.3 |
+| after | 32; 32,091 | **29.7% ± 0.3** |
+| after, on the sphere | 24; 24,116 | 30.1% ± 0.4 |
+| the same with the [shorter window](sphere-finality.md) | 16; 16,716 | **30.8% ± 0.5** |
+
+So the guess that this choice lifts a grinder above 33.2% was wrong at that load: it needs a member with new deals in the block before its own. The ledger's tests, not these figures, show that it is gone.

@@ -75,6 +75,7 @@ On the sphere, the slowest upload took 5.0 s instead of 4.5 s, and the slowest t
   and the old path, and their urgent records raised the batches to 388 a second. The guess had been that a wait should not exceed what it saves. But the record needs the same sealing, so waiting
   to the end is always faster. The limit is now 0.9 s, and urgent records keep to the slots. That was not measured again at this size.
 - **A burst on sealers with a 16th of their declared rate** released deals in three of five simulated seeds, and in one without preseals. In each release that was traced, a single sealer of the volume was late, which the [rule for overloads](burst-releases-deals.md) now covers.
+- **A loss between the preseal and `Saved`** left the preseal valid, and the receipt named the emptied copy's zero root and the loss's block. One of 108 new seeds of `random-faults` found it. A loss report now removes the holder's preseals.
 - **An empty file** had no presealed piece, and voided the root of its whole batch.
 - **A root without its leaf count** let a holder choose how to cut the tree. Limiting an early check to four roots avoided that, but excluded a tenth of the appends.
 

@@ -68,7 +68,7 @@ the child's tickets, and holders record their copies one block later. The simula
 
 **One such choice remains.** A block that has a holder's seal record removes that holder's upload tickets, which rescales its other ones. So a colluding producer gets two draws for each member that is sealing.
 In a ledger test with one of seven operators, that raised its wins of the next block from 58 to 105 of 400. Where few operators seal at a time it matters less, but the simulated grinder does not use it,
-and with it the limit of 33.2% is probably exceeded in a small network. A ticket's odds should follow the state before the tip.
+and with it the limit of 33.2% is probably exceeded in a small network. A ticket's odds [now follow the state before the tip](grinding.md#the-contents-of-a-block).
 
 ## What failed
 
@@ -78,6 +78,9 @@ and with it the limit of 33.2% is probably exceeded in a small network. A ticket
 After both fixes, that seed, 120 new ones of `random-faults` and 40 of `partition` had no violation. Before them, 40 of `partition`, 16 of `upgrade`, and 8 each of `membership`, `backdating` and `double-signing` had none.
 
 ## What stands in the way
+
+Later entries take up [distant operators](distant-operators.md), [the sphere](sphere-finality.md), [slow links](route-timeouts.md) and [the conflict wait](conflict-wait-spacing.md).
+Storing headers without their derivable fields would leave about 310 of 640 bytes a block, and 7.5 MB a day at 0.14 s (calculated). That still misses the target, and was not built.
 
 - **Odds depend on links.** A tenth of the operators at 200 ms from everybody got 15% of its share of 1,462 blocks, and 42% in version 4. On ten nodes, a junk miner with a fifth of the weight got
   21.3% of 9,301 blocks, and from 13% to 29% in single seeds. Its links are the probable cause, not its junk. A longer window buys fairness with seven times its length in every receipt.

@@ -83,3 +83,9 @@ suggested a cure (2 against 0). The hold-back delays such a chain by about a min
 time. To a node, it looks like the chain of the other side of the partition, which also arrives late with old
 timestamps. Preferring the chain that arrived first would keep two sides at the cap apart forever, so this is documented
 as a limit.
+
+## The time of its tests
+
+Seven test programs ran one after another, and each waited for its longest test: about 700 s on 32 cores. They are now one program, with mimalloc, which saves a tenth of a run's CPU time by its profile.
+That alone made the runs with parallel steps slower, because each step waited in the shared thread pool behind whole seeds of other tests. So each test has a pool of its own for its seeds, and
+repeated runs of one test overlap. The total was not timed on an idle machine. The mass failures are now the longest tests, and their profile is flat.
