@@ -30,6 +30,7 @@ mod load;
 mod lost_files;
 mod lost_quorum;
 mod money;
+mod monitoring;
 mod names;
 mod openapi;
 mod operator_life;
