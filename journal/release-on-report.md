@@ -75,9 +75,12 @@ The second strategy does better than before in one seed, probably because versio
 
 - **30% frozen.** Above a quarter, no lock quorum exists, and each k blocks take the conflict wait of 2Δ: 24 s with 100 voters, and 32 s with 600. The guarantee against half of the weight needs that wait.
   The median upload took 62 s: half a wait until its block, one until `Saved`, and one for its proof. Spreading the k blocks over the wait, instead of making them at its start, might save one.
-- **Slow links.** With 10% frozen, a tenth of the uploads waited 12 s for their deal's block, probably for frozen witnesses.
-- **After a partition**, the median was still 3.7 s instead of 2.2 s half a minute later, with every stage slower. The cause was not traced.
+- **Slow links.** With 10% frozen, a tenth of the uploads waited 12 s for their deal's block, probably for frozen witnesses. With shorter witness timeouts, 30 real operators had a p99 of 31 s.
+  The slowest were released uploads, which take two attempts of 12 s. In each, `Saved` takes 5.6 s, of which the check between the two farthest holders is 3.0 s.
+- **After a partition**, the median was still 3.7 s instead of 2.2 s half a minute later, with every stage slower. [That entry](partition-recovery.md) has a cause.
 - **An overload still closes volumes:** 25 in five minutes at half the CPU, a few of them because they were full, and 10 with a release. That was not compared with version 4 on real processes.
 - **Three failed holders** have no reporter, so their deals wait 15 s. That is 0.1% of the volumes with a tenth frozen, and 0.8% with a fifth.
-- **A pause of half a second** closes an active volume. Hosts that lose a quarter of their time have such pauses.
+- **A pause of half a second** closes an active volume. Hosts that lose a quarter of their time have such pauses. `release-on-report-pause-margin.patch` waits up to 2 s longer for an operator that has just paused and returned.
+  It ran twice beside the unchanged binary, with 3 of 12 real operators pausing for a fifth of 50 s (the measured build remembered a pause for 60 s, not 30 s). It closed 5 volumes instead of 9, but the p99 was 4.6 and 5.2 s instead of 3.6 and 3.9 s.
+  Closing those volumes is what takes such an operator off the uploads' path, so the patch was rejected.
 - **A released upload starts again**, so it takes its time so far, about 1.2 s, and a whole second attempt.

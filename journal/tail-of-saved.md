@@ -37,3 +37,10 @@ Simulated: `latency --condition starved --fault-fraction 0.02`, 100 operators at
 
 These differences are within the noise of one seed, because starved *holders* set that p99. In a run with all changes, none of the five starved standbys delayed a receipt beyond 3.3 s, and four of eight holders did.
 A volume lags on the ledger only about 3.5 s after its holder has become slow, so that signal limits an episode but cannot prevent it.
+Senders now also follow the holders' own sealing wait, which shows much sooner. With that and all of the above, the p99 was **3.4 s** and the slowest upload took 7.8 s.
+
+## What stands in the way
+
+- **All three holders** must store and attest a file. The uploads that are under way when one becomes slow wait for it, or for a release.
+- **The slots** of seal batches cost about 0.2 s of the 0.9 s (calculated). Halving them would add about 120 batches a second to every node's work.
+- More active volumes do not help by themselves: the share of the uploads that meet a slow holder is the share of slow operators, times three.
