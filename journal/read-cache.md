@@ -50,6 +50,12 @@ thus waits for up to three fetches, and holders see two at a time at most.
 `quick_cache` (CLOCK-Pro) resists scans, and unlike TinyLFU it admits every new entry, which a read after an upload needs. Its default leaves
 new entries 3% of the capacity; here they get 20%.
 
+### An upload that was not cached
+
+`uploaded_or_read_file_needs_no_holder_unless_the_request_demands_one` failed once on a loaded machine, and left no log. 180 runs with too little CPU and 600 with stalled processes passed.
+With random delays injected into `pread`, 30 of 189 failed: the copy into the cache ran beside the upload, and was dropped if the receipt came first.
+It is now a task of its own, and the tests wait for `cached_bytes`, since a receipt does not. None of 131 runs failed then. That the first failure had this cause is an inference.
+
 ## Overload
 
 A hit costs about as much CPU as a refusal, so refusing hits gains nothing. They hurt uploads in another way: each of an upload's wake-ups waited
