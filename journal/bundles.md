@@ -22,14 +22,14 @@ The files and the public index go out together, and one atomic catalog entry nam
 Each deal could carry a part of the entry, but the replay would have to keep incomplete parts across checkpoints. Or the entry could follow the deals' first
 acknowledgements, but it would then list deals that may be released.
 
-The [target is missed](../docs/performance.md#bundles). In the one run of the first series that had CPU to spare, the mean of 8.5 s divided as follows:
+Bundles [take under 10 s](../docs/performance.md#bundles) while the sealers have CPU to spare, and two or three times that when they have none. A mean of 7.2 s divided as follows:
 
 | stage | seconds |
 | --- | --- |
-| The body | 0.2 |
-| The read of the balance, the spool's sync, look-ups and the transfer of the slowest file | 2.2 |
-| Its deal, seals and confirmation | 3.0 |
-| The names | 3.1 |
+| The body | 0.3 |
+| The read of the balance, the spool's sync, look-ups and the transfer of the slowest file | 2.7 |
+| Its deal, seals and confirmation | 1.5 |
+| The names | 2.7 |
 
 So the second round is the first thing to remove. Next, the balance could be read during the body's transfer. Two thirds of the bytes are in files over 4 MiB, which go to bulk volumes.
 
