@@ -15,7 +15,7 @@ use crate::upgrade::load::Load;
 const TIMEOUT: Duration = Duration::from_secs(300);
 const FOUNDER_COUNT: usize = 6;
 /// The new operator's index among the nodes.
-const NODE_INDEX: usize = FOUNDER_COUNT;
+const NEWCOMER_INDEX: usize = FOUNDER_COUNT;
 const VOLUME_BYTES: usize = 200_000;
 
 /// The new operator, which a client of the network owns.
@@ -58,14 +58,14 @@ impl Newcomer {
         let command = [env!("CARGO_BIN_EXE_zinvault"), "node", "--config", config.to_str().unwrap()];
         let process =
             ProcessInfo { pid: 0, url, command: command.map(str::to_owned).into(), log: get_path("node.log") };
-        let node = NodeInfo { index: NODE_INDEX, operator_id, process, config, ..devnet.cluster.nodes[0].clone() };
+        let node = NodeInfo { index: NEWCOMER_INDEX, operator_id, process, config, ..devnet.cluster.nodes[0].clone() };
         let mut newcomer = Self { devnet, files: Vec::new(), round_count: 0, start_time: Instant::now() };
         newcomer.devnet.cluster.nodes.push(node);
         newcomer
     }
 
     fn start_node(&mut self, disk_names: &[&str]) {
-        let (port, config) = (self.devnet.unused_port, &self.devnet.cluster.nodes[NODE_INDEX].config);
+        let (port, config) = (self.devnet.unused_port, &self.devnet.cluster.nodes[NEWCOMER_INDEX].config);
         let disks = String::from_iter(disk_names.iter().map(|name| format!("[[storage.disks]]\npath = '{name}'\n")));
         let text = format!(
             "genesis = {:?}\nkey_file = 'node.key'\ndata_dir = 'data'\nhttp_listen = '127.0.0.1:{port}'\n\
@@ -75,14 +75,15 @@ impl Newcomer {
         );
         fs::write(config, text).unwrap();
         run_command(&[&"node", &"--check", &"--config", config]);
-        self.devnet.restart_nodes(&[NODE_INDEX]);
-        let is_synced = || self.devnet.get_node_json(NODE_INDEX, "/v1/status").is_some_and(|it| it["synced"] == true);
+        self.devnet.restart_nodes(&[NEWCOMER_INDEX]);
+        let is_synced =
+            || self.devnet.get_node_json(NEWCOMER_INDEX, "/v1/status").is_some_and(|it| it["synced"] == true);
         wait_until("the node is synced", TIMEOUT, is_synced);
     }
 
     fn stop_node(&self) {
-        self.devnet.signal_node(NODE_INDEX, Signal::TERM);
-        self.devnet.wait_until_closed(&self.devnet.cluster.nodes[NODE_INDEX].process);
+        self.devnet.signal_node(NEWCOMER_INDEX, Signal::TERM);
+        self.devnet.wait_until_closed(&self.devnet.cluster.nodes[NEWCOMER_INDEX].process);
     }
 
     fn list_packs(&self, disk_name: &str) -> Vec<String> {
@@ -107,7 +108,7 @@ impl Newcomer {
             self.round_count += 1;
             for file in save_files(&self.devnet, 8, VOLUME_BYTES + 8 * self.round_count) {
                 let volume_id = self.devnet.get_file_status(&file.file_id)["volume_id"].to_string();
-                self.files.extend(file.holders.contains(&NODE_INDEX).then_some((file, volume_id)));
+                self.files.extend(file.holders.contains(&NEWCOMER_INDEX).then_some((file, volume_id)));
             }
             disk_names.iter().all(|name| !self.list_packs(name).is_empty())
                 && self.list_used_disks(disk_names).len() >= min_used_count
@@ -140,7 +141,7 @@ impl Newcomer {
 
     fn wait_for_return(&self) {
         wait_until("the restart ends the maintenance", TIMEOUT, || self.get_status()["maintenance"].is_null());
-        self.wait_for_copies("the operator has its copies", |holders, _| holders.contains(&NODE_INDEX));
+        self.wait_for_copies("the operator has its copies", |holders, _| holders.contains(&NEWCOMER_INDEX));
     }
 }
 
@@ -154,10 +155,10 @@ fn operator_joins_with_four_disks_loses_one_adds_one_goes_through_maintenance_an
     let mut newcomer = Newcomer::describe_node(devnet);
     let mut disk_names = vec!["a", "b", "c", "d"];
     newcomer.start_node(&disk_names);
-    assert_eq!(newcomer.devnet.get_metric(NODE_INDEX, "operator_registered"), Some(0));
+    assert_eq!(newcomer.devnet.get_metric(NEWCOMER_INDEX, "operator_registered"), Some(0));
     let bond = newcomer.run_line("register operator.json")[0]["bond"].as_u64().unwrap();
     newcomer.fill_disks(&disk_names, 2);
-    assert!(newcomer.devnet.get_metric(NODE_INDEX, "operator_active_capacity_bytes") > Some(0));
+    assert!(newcomer.devnet.get_metric(NEWCOMER_INDEX, "operator_active_capacity_bytes") > Some(0));
 
     // A copy on the lost disk is replaced, or healed onto another disk.
     let lost_name = newcomer.list_used_disks(&disk_names)[0];
@@ -166,11 +167,11 @@ fn operator_joins_with_four_disks_loses_one_adds_one_goes_through_maintenance_an
     let is_kept = |newcomer: &Newcomer, volume_id: &str| disk_names.iter().any(|it| newcomer.has_pack(it, volume_id));
     fs::rename(newcomer.devnet.get_path(lost_name), newcomer.devnet.get_path("detached")).unwrap();
     newcomer.wait_for_copies("the copies of the lost disk are repaired", |holders, volume_id| {
-        !newcomer.has_pack("detached", volume_id) || !holders.contains(&NODE_INDEX) || is_kept(&newcomer, volume_id)
+        !newcomer.has_pack("detached", volume_id) || !holders.contains(&NEWCOMER_INDEX) || is_kept(&newcomer, volume_id)
     });
     let fault_name = format!("replica_disk_fault{{disk=\"{lost_index}\"}}");
     wait_until("the metrics show the fault", TIMEOUT, || {
-        newcomer.devnet.get_metric(NODE_INDEX, &fault_name) == Some(1)
+        newcomer.devnet.get_metric(NEWCOMER_INDEX, &fault_name) == Some(1)
     });
     let (lost_files, kept_files) =
         std::mem::take(&mut newcomer.files).into_iter().partition(|(_, id)| newcomer.has_pack("detached", id));
@@ -188,7 +189,7 @@ fn operator_joins_with_four_disks_loses_one_adds_one_goes_through_maintenance_an
 
     // In a long absence, substitutes keep every file at three copies.
     newcomer.start_maintenance();
-    newcomer.wait_for_copies("substitutes have the copies", |holders, _| !holders.contains(&NODE_INDEX));
+    newcomer.wait_for_copies("substitutes have the copies", |holders, _| !holders.contains(&NEWCOMER_INDEX));
     let before = newcomer.get_status();
     assert!(before["suspended"] == true && before["maintenance"] == "ready", "{before}");
     newcomer.start_node(&disk_names);
@@ -205,7 +206,7 @@ fn operator_joins_with_four_disks_loses_one_adds_one_goes_through_maintenance_an
     wait_until("the bond has returned", TIMEOUT, || get_balance() > balance + bond / 100 * 99);
     newcomer.stop_node();
     newcomer.files.extend::<Vec<_>>(lost_files);
-    newcomer.wait_for_copies("others have the copies", |holders, _| !holders.contains(&NODE_INDEX));
+    newcomer.wait_for_copies("others have the copies", |holders, _| !holders.contains(&NEWCOMER_INDEX));
     let uploads = load.wait_for_receipts();
     assert!(uploads.len() > 100);
     uploads.iter().for_each(|upload| newcomer.devnet.assert_readable(&upload.content));
