@@ -61,21 +61,20 @@ fn group_with_a_lost_withheld_volume_reveals_nothing_and_serves_its_public_files
     let outsider = Outsider::start(&devnet, &runtime);
     let get_volume_id = |receipt: &serde_json::Value| receipt["volume_id"].as_u64().unwrap() as u32;
     let get_group_id = |receipt: &_| Some(fetch_volume(&devnet, get_volume_id(receipt)).parity.coverage?.group_id);
-    // Which volumes share a group depends on their holders and on when they close.
-    let (mut files, mut indices_by_group) = (Vec::new(), std::collections::BTreeMap::new());
-    let (group_id, pair) = 'search: loop {
-        let first_index = files.len();
-        assert!(first_index < 16, "no group has two of the files");
-        let contents = (first_index..first_index + 4).map(|seed| generate_content(seed as u64, 250_000));
+    // A group needs four closed volumes of one size, and no three with the same holders, so four files may not suffice.
+    let mut files = Vec::new();
+    let save_group = |seed: u64| {
+        let contents = (4 * seed..4 * seed + 4).map(|seed| generate_content(seed, 250_000));
         files.extend(contents.map(|content| (devnet.save_file(&content), content)));
-        for (index, (receipt, _)) in files.iter().enumerate().skip(first_index) {
-            let group_id =
-                poll_until(devnet.get_intervals(120), || get_group_id(receipt)).expect("a group has the file");
-            if let Some(other_index) = indices_by_group.insert(group_id, index) {
-                break 'search (group_id, [other_index, index]);
-            }
-        }
+        poll_until(devnet.get_intervals(40), || {
+            let mut indices_by_group = std::collections::BTreeMap::new();
+            files.iter().enumerate().find_map(|(index, (receipt, _))| {
+                let group_id = get_group_id(receipt)?;
+                Some((group_id, [indices_by_group.insert(group_id, index)?, index]))
+            })
+        })
     };
+    let (group_id, pair) = (0..3).find_map(save_group).expect("no group has two of the files");
     let (receipts, contents): (Vec<_>, Vec<_>) = pair.map(|index| files[index].clone()).into_iter().unzip();
     let shard = fetch_volume(&devnet, group_id);
     let (holders, file_id) = (devnet.list_holders(&receipts[0]), compute_file_id(&contents[0]));
