@@ -86,7 +86,7 @@ pub struct Block {
     pub height: u64,
     pub hash: String,
     pub parent_hash: Option<String>,
-    pub protocol_version: Option<u32>,
+    pub protocol_version: Option<u8>,
     pub depth: u64,
     pub finalized: bool,
     pub pruned: bool,

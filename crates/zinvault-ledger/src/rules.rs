@@ -225,6 +225,11 @@ impl Rules {
             _ => &VERSION_5,
         }
     }
+
+    /// Returns how many blocks below a block the deal of its upload ticket is recorded.
+    pub fn get_ticket_deal_depth(&self) -> u64 {
+        if self.derives_challenge_from_ticket { 2 } else { 1 }
+    }
 }
 
 impl Parameters {

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use zinvault_ledger::rules::Rules;
+
 use super::History;
 use crate::history::{Event, Receipt, Record};
 
@@ -45,7 +47,8 @@ pub fn check_useful_work(history: &History) -> Vec<String> {
     let mut violations = Vec::new();
     for (&height, block) in history.buried_blocks.range(1..) {
         let is_paid = block.ticket.as_ref().is_some_and(|ticket| {
-            let deal_height = height.saturating_sub(if block.protocol_version >= Some(5) { 2 } else { 1 });
+            let rules = Rules::for_version(block.protocol_version.unwrap_or(1));
+            let deal_height = height.saturating_sub(rules.get_ticket_deal_depth());
             let heights = if ticket.kind == "upload" { deal_height..deal_height + 1 } else { 0..height };
             let mut records = history.buried_blocks.range(heights).rev().flat_map(|(_, block)| &block.records);
             records.any(|record| match record {
