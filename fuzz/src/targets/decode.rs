@@ -66,10 +66,21 @@ pub fn list_cases() -> Vec<Case> {
     let formats = [
         build_borsh_case(engine::list_messages()),
         build_borsh_case(FIXTURE.blocks.iter().map(build_block_record)),
-        build_borsh_case([
-            JournalRecord::Block(block.to_stored(*witness)),
-            JournalRecord::Signer { mark: SigningMark::default(), rounds: Some(Default::default()) },
-        ]),
+        // A signing mark also decodes from the form of earlier releases, so only its second encoding is canonical.
+        Case::new(
+            [
+                codec::encode(&JournalRecord::Block(block.to_stored(*witness))),
+                codec::encode(&JournalRecord::Signer {
+                    mark: SigningMark::default(),
+                    rounds: Some(Default::default()),
+                }),
+            ],
+            |input| {
+                let encode_again =
+                    |bytes: &[u8]| Some(codec::encode(&codec::decode::<JournalRecord>(bytes, bytes.len()).ok()?));
+                encode_again(input).inspect(|bytes| assert!(encode_again(bytes).as_ref() == Some(bytes))).is_some()
+            },
+        ),
         build_borsh_case([UpgradePlan { later_blocks: vec![block.to_stored(*witness)], ..UpgradePlan::default() }]),
         build_borsh_case::<Vec<IndexEntry>>([]),
         build_borsh_case([zinvault_holder::ingest::HolderCondition::default()]),
