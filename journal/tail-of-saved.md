@@ -39,6 +39,10 @@ These differences are within the noise of one seed, because starved *holders* se
 A volume lags on the ledger only about 3.5 s after its holder has become slow, so that signal limits an episode but cannot prevent it.
 Senders now also follow the holders' own sealing wait, which shows much sooner. With that and all of the above, the p99 was **3.4 s** and the slowest upload took 7.8 s.
 
+Real processes showed **no gain at the p99**. 18 operators shared 4 cores, with 1,800 files of 60 KB a minute and one sealing round. Every 3 s another one ran for only an eighth of the time.
+The p99 was 4.5 s before and 4.8 s after, and 6.3 s in a second run before, on a busier machine. A standby's record or timeout came last for 99 uploads before, 1.9 s after their block, and for 69 after, at 1.2 s.
+So few operators hold most of the volumes that a starved one is nearly always a holder.
+
 ## What stands in the way
 
 - **All three holders** must store and attest a file. The uploads that are under way when one becomes slow wait for it, or for a release.
