@@ -297,10 +297,15 @@ impl GrandpaVoter {
     }
 
     /// Counts the voters in `batch` for every block, whatever their targets were.
+    ///
+    /// The library ignores a vote below its round's base, which may be any block of the tree. So each gets two votes.
     pub fn count_equivocation(&mut self, batch: &VoteBatch) {
         if batch.kind != VoteKind::PrimaryProposal {
-            self.send_votes(batch, 0, ROOT, 1);
-            self.send_votes(batch, 0, ROOT, 2);
+            let depths = Vec::from_iter(self.environment.state.lock().blocks.iter().map(|node| node.depth));
+            for target in depths.into_iter().enumerate() {
+                self.send_votes(batch, 0, target, 1);
+                self.send_votes(batch, 0, target, 2);
+            }
         }
     }
 
@@ -360,5 +365,41 @@ impl GrandpaVoter {
             vote_requests.append(&mut self.environment.state.lock().vote_requests);
         }
         was_woken
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use zinvault_ledger::crypto::Signature;
+    use zinvault_seal::Hash;
+
+    use super::*;
+
+    #[test]
+    fn equivocator_completes_a_quorum_in_a_round_whose_base_is_above_the_root() {
+        let [anchor, first, second] = [1, 2, 3].map(|height| BlockRef { height, hash: Hash([height as u8; 32]) });
+        let build_votes = |round, kind, target, indices: &[u16]| {
+            let signatures = indices.iter().map(|&index| (index, Signature([0; 64]))).collect();
+            VoteBatch { set_id: 0, round, kind, target, signatures }
+        };
+        let (mut voter, mut requests) = (GrandpaVoter::new(0, anchor), Vec::new());
+        voter.start_after(0, &VoterWeights::new((0..4).map(|index| (index, 1))).unwrap());
+        voter.insert_path(anchor, &[second, first]);
+        for (round, target, indices) in [(1, first, &[0, 1, 2][..]), (2, second, &[0, 1])] {
+            assert_eq!(voter.round(), round);
+            voter.fire_timer(VoteKind::Prevote);
+            voter.poll_until_idle(&mut requests);
+            voter.set_prevote_target(target);
+            voter.fire_timer(VoteKind::Precommit);
+            for kind in [VoteKind::Prevote, VoteKind::Precommit] {
+                voter.count_votes(&build_votes(round, kind, target, indices), 0);
+            }
+            voter.poll_until_idle(&mut requests);
+        }
+        assert!(!voter.has_precommitted());
+        voter.count_equivocation(&build_votes(2, VoteKind::Prevote, anchor, &[3]));
+        voter.poll_until_idle(&mut requests);
+        let last = requests.last().unwrap();
+        assert_eq!((last.round, last.kind, last.target), (2, VoteKind::Precommit, second));
     }
 }
