@@ -377,15 +377,17 @@ mod tests {
 
     #[test]
     fn equivocator_completes_a_quorum_in_a_round_whose_base_is_above_the_root() {
-        let [anchor, first, second] = [1, 2, 3].map(|height| BlockRef { height, hash: Hash([height as u8; 32]) });
+        let [anchor, first, second, third] =
+            [1, 2, 3, 4].map(|height| BlockRef { height, hash: Hash([height as u8; 32]) });
         let build_votes = |round, kind, target, indices: &[u16]| {
             let signatures = indices.iter().map(|&index| (index, Signature([0; 64]))).collect();
             VoteBatch { set_id: 0, round, kind, target, signatures }
         };
         let (mut voter, mut requests) = (GrandpaVoter::new(0, anchor), Vec::new());
         voter.start_after(0, &VoterWeights::new((0..4).map(|index| (index, 1))).unwrap());
-        voter.insert_path(anchor, &[second, first]);
-        for (round, target, indices) in [(1, first, &[0, 1, 2][..]), (2, second, &[0, 1])] {
+        voter.insert_path(anchor, &[third, second, first]);
+        // Round 2 starts before the library has noted that round 1 is final, so only round 3 has a higher base.
+        for (round, target, indices) in [(1, first, &[0, 1, 2][..]), (2, second, &[0, 1, 2]), (3, third, &[0, 1])] {
             assert_eq!(voter.round(), round);
             voter.fire_timer(VoteKind::Prevote);
             voter.poll_until_idle(&mut requests);
@@ -397,9 +399,9 @@ mod tests {
             voter.poll_until_idle(&mut requests);
         }
         assert!(!voter.has_precommitted());
-        voter.count_equivocation(&build_votes(2, VoteKind::Prevote, anchor, &[3]));
+        voter.count_equivocation(&build_votes(3, VoteKind::Prevote, anchor, &[3]));
         voter.poll_until_idle(&mut requests);
         let last = requests.last().unwrap();
-        assert_eq!((last.round, last.kind, last.target), (2, VoteKind::Precommit, second));
+        assert_eq!((last.round, last.kind, last.target), (3, VoteKind::Precommit, third));
     }
 }
