@@ -29,9 +29,9 @@ Simulated with `latency --condition distant --uploads-per-minute 100`. *Burial* 
 | version 4 | 2; 3,080 | 54% ± 9 | 0.39 s | 2.43; 4.01 s |
 | version 5 without the wait | 2; 2,840 | 22% | 0.172 s | 1.24; 2.18 s |
 | waiting at 14% of the heights | 6; 7,601 | 40% ± 2 | 0.198 s | 1.37; 2.38 s |
-| **waiting at 18%** | 4; 4,819 | **48% ± 3** | 0.210 s | 1.44; 2.45 s |
+| **waiting at 18%** | 8; 9,684 | **49% ± 2** | 0.210 s | 1.44; 2.72 s |
 
-So a network with a distant tenth pays about 0.2 s for each receipt, and any other network nothing. Version 4's 42% came from another network, and its two seeds here differ widely.
+So a network with a distant tenth pays about 0.2 s for each receipt and 0.5 s at the p99, and any other network nothing. Version 4's 42% came from another network, and its two seeds here differ widely.
 
 With 30 operators and about 2,000 blocks each, scores above 2.2, 1.9 and 1.5 gave 48%, 57% and 49% instead of 31%, with blocks of 0.193, 0.202 and 0.233 s instead of 0.176 s. Those shares are within each other's noise.
 
