@@ -132,3 +132,21 @@ values, but can be forged for large sets. Volumes with deals of version 4 have n
 
 **Lost deltas.** The store now applies the blocks itself after every 256 MiB, and hands the engine a later snapshot. A lazy list of blocks would have needed a second way to look ahead for the last certificate.
 After a block that does not apply, such as the first after a restart without a quorum, the engine still gets all the rest.
+
+## The main job
+
+Made-up volumes fail their spot checks, and filling 40,000 by uploads takes hours. The `aged_network` benchmark therefore plans the state by the ledger's rules, seals every copy offline, and puts their roots and one made-up
+block of `Saved` outcomes under a snapshot. For 40,000 small volumes and a billion index entries, it took four minutes on 32 cores, its own build included. Its first shards had a format byte before each deal entry. Only a test that destroyed three holders showed that.
+
+The [figures](../docs/performance.md#the-main-job-on-an-aged-network) show no cost of age while nothing fails. A node has 370 to 380 MiB there after the repair has begun, against 80 in the young network, and that difference is not explained.
+The repair of tiny volumes is limited by the ledger's 250 assignments a second and not by sealing. All 90 survivors apply, fetch and attest that on one machine, which had 27 of its 32 cores busy before, so receipts took 13 to 14 s at the median.
+Whether a node with its own cores is slowed is not shown. The attester's pass over all recent repairs at each event was a fifth of the asynchronous threads' time in a small network, and is the first thing to fix.
+One node once logged that its ticket made no valid block, because the ticket's file had no paid deal on record. The cause was not found.
+
+The index was in the page cache. Small volumes hide the bytes of audits and of loading logs. The sphere was not run.
+
+**A new node's index.** The stand-in voters of `full_store` now serve keys, so that a real node can be timed to a complete index. On four cores they dial each other until they starve, and the node, at a tenth of a core, got 84 volumes a second.
+That run was stopped at 30 of 100 million entries. It needs a larger machine.
+
+**Memory.** A node of version 5 has 808 MiB, of which the state is 660. Generated volumes share their times and escrows, so real ones compress worse. A compression dictionary was therefore not tried: it would mostly gain on generated data.
+The 320 bytes of each `Saved` path and the 300 of the trie for each volume are what is left to remove.

@@ -24,7 +24,7 @@ Bounding the sweep alone would have moved the spike. A late visit dates the susp
 about 40,000 volumes with finished replacements then end in one block. Timers of closed volumes and expiries therefore share the sweep's limit. They take turns
 from a cursor, because some stay due after a visit. Assignment was limited to 1,024 a block, which took up to 74 ms, and now has half of the limit.
 
-The limit is 500 visits for each second of the block's duration, and at least 128, so that faster blocks do not shrink it and a small archive behaves as before.
+The limit is 500 visits for each second of the block's duration, so that faster blocks do not shrink it. It is at least 128 up to 65,536 volumes, so that a small archive behaves as before, and otherwise 32.
 
 ## Results
 
@@ -45,6 +45,24 @@ uploads end at their suspension, and 96% of the copies are replaced in those 30 
 The guess was that the sweep would dominate. It does not: blocks still take about 30 ms after it has ended, because the survivors record 160 copies a second and each is assigned,
 recorded and attested. The profile is flat, with a quarter in the allocator, a sixth in the index and the operators' sums, and a tenth each in assignment and hashing. Only fewer or cheaper writes for
 each repair would reach the target.
+
+## A second attempt
+
+Each row is one run with 60 failed operators, on a machine with a load average of 30 to 250. The CPU time is that of the whole repair, and varies by about a tenth between runs.
+
+| Change | Blocks | Median | Slowest | CPU |
+| --- | --- | --- | --- | --- |
+| None | 250 ms | 31, 32 ms | 61, 84 ms | 107, 109 s |
+| glibc without fast bins; also with a larger thread cache | 250 ms | 33; 33 ms | 66; 68 ms | 113; 112 s |
+| glibc with huge pages | 250 ms | 23 ms | 51 ms | 77 s |
+| No group check while the holders stay the same, and a median by selection (chosen; not measured apart) | 250 ms | 27, 30 ms | 195, 73 ms | 87, 99 s |
+| The same at the pace of ordinary links, with the lower minimum of visits and a quarter fewer deals | 140 ms | 18, 18 ms | 228, 51 ms | 98, 109 s |
+| That with huge pages | 140 ms | 13 ms | 45 ms | 77 s |
+
+The blocks of 195 and 228 ms shared their core with a network, and had at most 73 and 43 ms of CPU. **The target is still missed**, and 120 failed operators were not run again.
+
+The allocator's share was a wrong lead: its options changed nothing, while huge pages took off over a quarter. A block waits for memory, since each copied node of a shared tree touches the reference counts of up to 16 cold children.
+Huge pages can only be set in the environment, and their cost in a node's memory is not measured, so they are off. The rest needs an index that is edited in place.
 
 ## What it costs
 
