@@ -146,7 +146,7 @@ One node once logged that its ticket made no valid block, because the ticket's f
 The index was in the page cache. Small volumes hide the bytes of audits and of loading logs. The sphere was not run.
 
 **A new node's index.** The stand-in voters of `full_store` now serve keys, so that a real node can be timed to a complete index. On four cores they dial each other until they starve, and the node, at a tenth of a core, got 84 volumes a second.
-That run was stopped at 30 of 100 million entries. It needs a larger machine.
+That run was stopped at 30 of 100 million entries. With 2.5 million in 1,000 volumes, the index was complete and correct 112 s after the start, and 71 s after the last final block. It needs a larger machine.
 
 **Memory.** A node of version 5 has 808 MiB, of which the state is 660. Generated volumes share their times and escrows, so real ones compress worse. A compression dictionary was therefore not tried: it would mostly gain on generated data.
 The 320 bytes of each `Saved` path and the 300 of the trie for each volume are what is left to remove.
