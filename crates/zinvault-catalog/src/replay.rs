@@ -1,7 +1,7 @@
 //! The catalog as a replay of its log: the rule by which every reader turns entries into versions.
 //!
 //! It has no I/O and no clock. `tests/write_model` checks it together with the writers' rules, and
-//! journal/catalog-as-log-replay.md has the design.
+//! journal/decisions/catalog-as-log-replay.md has the design.
 
 use std::collections::BTreeMap;
 

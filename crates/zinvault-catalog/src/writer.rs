@@ -1,6 +1,6 @@
 //! The one write path: takes a write through its attempts, until the network has it or has refused it.
 //!
-//! `tests/write_model` checks these rules, and journal/catalog-as-log-replay.md has the counterexample for each.
+//! `tests/write_model` checks these rules, and journal/decisions/catalog-as-log-replay.md has the counterexample for each.
 
 use std::collections::HashSet;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};

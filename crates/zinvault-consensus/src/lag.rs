@@ -1,4 +1,4 @@
-//! Measures how far this node and the witnesses have fallen behind. See `journal/overload.md`.
+//! Measures how far this node and the witnesses have fallen behind. See `journal/decisions/overload.md`.
 
 use std::collections::{BTreeMap, VecDeque};
 

@@ -1,4 +1,4 @@
-//! Compares how long the volumes for filings have been waiting for `Saved`. See `journal/tail-of-saved.md`.
+//! Compares how long the volumes for filings have been waiting for `Saved`. See `journal/decisions/tail-of-saved.md`.
 //!
 //! Every operator reads that from the ledger, so it shows whether one volume is slow or the whole network.
 

@@ -1,6 +1,6 @@
 //! The ticket of last resort. Every voter has the founding file in the genesis document, so none runs out of tickets.
 //!
-//! See `journal/last-tickets.md`.
+//! See `journal/decisions/last-tickets.md`.
 
 use zinvault_seal::{Hash, SealedChunk};
 

@@ -1,4 +1,4 @@
-//! An operator's announced absence, and who may start one. See `journal/maintenance.md`.
+//! An operator's announced absence, and who may start one. See `journal/decisions/maintenance.md`.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;

@@ -1,6 +1,6 @@
 //! The timeouts of the lottery, which follow the weighted median of the link delays that voters report.
 //!
-//! Before version 5 they also set the block rate. See `journal/block-pace.md` and `journal/self-clocked-blocks.md`.
+//! Before version 5 they also set the block rate. See `journal/decisions/block-pace.md` and `journal/decisions/self-clocked-blocks.md`.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

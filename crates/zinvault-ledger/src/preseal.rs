@@ -2,7 +2,7 @@
 //!
 //! A holder that has sealed a batch's files on arrival signs the Merkle root over their leaves. Such a *preseal* saves
 //! nothing: that still takes an attested seal record. But once both other holders have found their samples under its
-//! roots too, the k blocks of a receipt count from the deals' own block. See `journal/preseal-records.md`.
+//! roots too, the k blocks of a receipt count from the deals' own block. See `journal/decisions/preseal-records.md`.
 
 use std::ops::Range;
 use std::sync::Arc;

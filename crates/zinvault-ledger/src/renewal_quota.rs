@@ -1,7 +1,7 @@
 //! Bounds what an account adds to a full archive.
 //!
 //! The state has no entry for each file, so it cannot tell a renewal from a new file with a `sequence` above zero. An
-//! account can only renew what it has stored, so that amount bounds both. See `journal/repair-capacity.md`.
+//! account can only renew what it has stored, so that amount bounds both. See `journal/decisions/repair-capacity.md`.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 

@@ -1,7 +1,7 @@
 //! Salvaged copies: what replacements store of a volume while no source can read some of its positions.
 //!
 //! Such a copy is recorded and audited, but it never replaces a holder and never ends a repair. Calling a position
-//! unreadable therefore frees nobody from storing or fetching it. See `journal/damaged-last-copy.md`.
+//! unreadable therefore frees nobody from storing or fetching it. See `journal/bugs/storage/damaged-last-copy.md`.
 
 use std::ops::Range;
 

@@ -2,10 +2,10 @@
 //!
 //! If a holder has `n` chunks of a range, and the `m`-th lowest of their keyed hashes is the fraction `u` of the hash
 //! space, then `(m - 1) / u` estimates `n` without bias, with a relative variance under `1 / (m - 2)`. An answer with
-//! other chunks only lowers the result. See `journal/storage-estimate.md`.
+//! other chunks only lowers the result. See `journal/decisions/storage-estimate.md`.
 //!
 //! That needs at least three hits. A range with few uses `2 - (length + 1) * u / m` instead, which has a mean of one for an
-//! intact range, a mean below the stored part otherwise, and a variance under `1 / m`. See `journal/audit-budget.md`.
+//! intact range, a mean below the stored part otherwise, and a variance under `1 / m`. See `journal/decisions/audit-budget.md`.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;

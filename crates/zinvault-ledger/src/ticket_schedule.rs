@@ -1,7 +1,7 @@
 //! Fixes the tickets for a block's child one block in advance.
 //!
 //! A producer that colludes with its witness knows the next challenge while it chooses its records and its timestamp.
-//! If those changed anybody's tickets or their count, it would get several draws. See `journal/grinding.md`.
+//! If those changed anybody's tickets or their count, it would get several draws. See `journal/decisions/grinding.md`.
 
 use std::sync::Arc;
 

@@ -1,4 +1,4 @@
-//! The operator's limits on all of a node's traffic, with peers and with HTTP clients. See `journal/bandwidth-limit.md`.
+//! The operator's limits on all of a node's traffic, with peers and with HTTP clients. See `journal/decisions/bandwidth-limit.md`.
 //!
 //! No socket is ever paused, since votes and audits would wait behind the file data in it. File data instead waits
 //! for its tokens before it is queued for sending, or after it has arrived, which slows its sender's window. All other

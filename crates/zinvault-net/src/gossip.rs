@@ -104,7 +104,7 @@ fn compute_message_id(message: &gossipsub::Message) -> MessageId {
     MessageId::new(&hash.as_bytes()[..16])
 }
 
-/// Builds gossipsub, subscribed to `topics`. journal/network.md explains the values.
+/// Builds gossipsub, subscribed to `topics`. journal/decisions/network.md explains the values.
 pub(crate) fn build_gossip(topics: &[Topic], time_unit: Duration) -> gossipsub::Behaviour {
     let heartbeat_interval = (time_unit / 10).max(Duration::from_millis(250));
     let config = gossipsub::ConfigBuilder::default()

@@ -7,7 +7,7 @@
 //! again. Gossipsub reports no failed stream: its sender blocks forever, or it disables itself at the fifth attempt.
 //!
 //! Yamux runs in a task of its own. In libp2p's task, every frame would also poll the gossip and link handlers several
-//! times. See journal/message-cost.md.
+//! times. See journal/decisions/message-cost.md.
 
 use std::io;
 use std::pin::Pin;

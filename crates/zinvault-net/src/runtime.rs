@@ -1,7 +1,7 @@
 //! The threads that serve connections: one for all control connections, and two for data connections.
 //!
 //! On a runtime with several workers, each arriving message also wakes a second one. On the application's runtime, its
-//! load would delay gossip. See journal/node-threads.md.
+//! load would delay gossip. See journal/decisions/node-threads.md.
 
 use std::io;
 

@@ -7,7 +7,7 @@ use tracing_subscriber::EnvFilter;
 use zinvault_sim::scenarios::{Scenario, ScenarioOptions};
 use zinvault_sim::sweep::run_seeds;
 
-/// A thousand engines' small allocations fragment the system allocator. See `journal/simulator.md`.
+/// A thousand engines' small allocations fragment the system allocator. See `journal/decisions/simulator.md`.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 

@@ -1,4 +1,4 @@
-//! A model check of the write model in `zinvault_catalog::replay`. See journal/catalog-as-log-replay.md.
+//! A model check of the write model in `zinvault_catalog::replay`. See journal/decisions/catalog-as-log-replay.md.
 //!
 //! The large search: `cargo test --release -p zinvault-catalog --test write_model -- --ignored --nocapture`.
 

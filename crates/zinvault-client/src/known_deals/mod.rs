@@ -1,7 +1,7 @@
 //! Lets a long-running client skip the look-up of a new file, because it knows all deals of the account.
 //!
 //! It learns them from its own receipts and from the account's [`crate::DealHistory`], and checks regularly against a
-//! final state that none is missing. See `journal/known-deals.md`.
+//! final state that none is missing. See `journal/decisions/known-deals.md`.
 
 mod account;
 

@@ -2,7 +2,7 @@
 //!
 //! Like a quorum, a sample is evidence that over a third of the weight would give the answer, which includes an honest
 //! operator. A silent member is not replaced, so a client that reaches only liars gets no evidence. An upload whose
-//! file the sample does not clear asks a quorum. See `journal/sampled-lookup.md`.
+//! file the sample does not clear asks a quorum. See `journal/decisions/sampled-lookup.md`.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;

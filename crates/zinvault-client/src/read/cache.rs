@@ -1,7 +1,7 @@
 //! A bounded cache of verified segments, through which equal requests also share one fetch.
 //!
 //! A *hit* needs a file that has not expired, and a recent proof that none of its deals is withheld. Any other read
-//! goes to the holders. See `journal/read-cache.md`.
+//! goes to the holders. See `journal/decisions/read-cache.md`.
 
 mod shared_fetch;
 

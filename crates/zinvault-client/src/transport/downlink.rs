@@ -1,7 +1,7 @@
 //! The client's estimate of its downlink, and the window of bytes that all its reads together keep in flight.
 //!
 //! The window is the delivery rate times a few round trips. That keeps a fast, distant link busy, and gives each
-//! transfer on a slow link enough of it to show progress. See `journal/read-window.md`.
+//! transfer on a slow link enough of it to show progress. See `journal/decisions/read-window.md`.
 
 use std::sync::Arc;
 use std::time::Duration;

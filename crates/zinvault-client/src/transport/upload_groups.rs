@@ -1,6 +1,6 @@
 //! Merges the small uploads to a busy operator into groups, which share a request and a connection.
 //!
-//! An upload waits for others only if several usually follow within that time. See `journal/small-files.md`.
+//! An upload waits for others only if several usually follow within that time. See `journal/decisions/small-files.md`.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

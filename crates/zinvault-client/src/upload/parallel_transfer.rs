@@ -1,6 +1,6 @@
 //! Sends one large file over several connections, since Linux allows each only 4 MiB in flight.
 //!
-//! A connection takes the file's next segment whenever it has room. See `journal/parallel-uploads.md`.
+//! A connection takes the file's next segment whenever it has room. See `journal/decisions/parallel-uploads.md`.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};

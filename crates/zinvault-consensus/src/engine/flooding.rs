@@ -79,7 +79,7 @@ impl<B: Backend> Engine<B> {
     /// Starts a flood of this node's `vote` from each grid neighbor that is not among `receivers`.
     ///
     /// Where no detour beats the direct links, that replaces most of the mesh's hops with one long link. Elsewhere it
-    /// would only cost messages. Unlike a relay, the flood waits for the signing mark. See `journal/sphere-finality.md`.
+    /// would only cost messages. Unlike a relay, the flood waits for the signing mark. See `journal/decisions/sphere-finality.md`.
     pub(super) fn flood_own_vote(&mut self, vote: VoteBatch, receivers: &[PeerId]) {
         let is_mesh_slow = self.get_vote_step_ms() > self.get_pace().link_delay_ms.max(MIN_SEEDED_VOTE_STEP_MS);
         if is_mesh_slow && self.is_mesh_sufficient() && self.chain.queue_delay.get_average_ms() == 0 {
@@ -241,7 +241,7 @@ impl<B: Backend> Engine<B> {
     }
 
     /// Returns whether `batch` has waited far longer than seal batches do. It is then probably from one side of a
-    /// partition, and applies only now that its volume has deals again. See `journal/partition-recovery.md`.
+    /// partition, and applies only now that its volume has deals again. See `journal/decisions/partition-recovery.md`.
     pub(super) fn is_old_seal_batch(&self, batch: &VerifiedBatch) -> bool {
         let age_ms = OLD_BATCH_TIMEOUT_COUNT * self.get_pace().witness_timeout_ms;
         matches!(batch.batch(), Batch::Seals(_))

@@ -50,7 +50,7 @@ impl<B: Backend> Engine<B> {
     /// Returns how long the lottery on a new block pauses while blocks become final only by the conflict wait.
     ///
     /// Only k blocks fit into each wait. At full pace they would pass before a deal's seals are recorded, and its
-    /// receipt would take a further wait. See `journal/conflict-wait-spacing.md`.
+    /// receipt would take a further wait. See `journal/decisions/conflict-wait-spacing.md`.
     pub(super) fn get_block_spacing_ms(&self) -> u64 {
         let is_waiting = self.finality_proof.as_ref().is_some_and(|proof| !proof.certificate.is_lock_quorum());
         if !is_waiting || !self.has_fast_blocks() {

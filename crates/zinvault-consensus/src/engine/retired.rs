@@ -1,6 +1,6 @@
 //! The batches that this node no longer offers to its own blocks, but that another producer's block may still name.
 //!
-//! A stale record can become valid again, and nodes check a batch against different tips. See `journal/stale-batches.md`.
+//! A stale record can become valid again, and nodes check a batch against different tips. See `journal/decisions/stale-batches.md`.
 
 use std::collections::{BTreeMap, VecDeque};
 

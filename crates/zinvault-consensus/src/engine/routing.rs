@@ -1,6 +1,6 @@
 //! Sends candidates to their witnesses and blocks and batches to all voters, in at most two hops over existing connections.
 //!
-//! Gossip carries them as well. See `journal/block-propagation.md`.
+//! Gossip carries them as well. See `journal/decisions/block-propagation.md`.
 
 use std::sync::Arc;
 

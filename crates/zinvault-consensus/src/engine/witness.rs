@@ -109,7 +109,7 @@ impl<B: Backend> Engine<B> {
     /// Finds the time until which a witness waits for distant voters before it signs a ticket with `draw`.
     ///
     /// Their candidates miss the collection window. The higher the best known score, the likelier one of them has a
-    /// better ticket, so waiting at those heights returns the most blocks for its time. See `journal/distant-operators.md`.
+    /// better ticket, so waiting at those heights returns the most blocks for its time. See `journal/decisions/distant-operators.md`.
     fn find_distant_wait_end_ms(&self, draw: TicketDraw) -> Option<u64> {
         let (tip, score) = (self.tip_node(), draw.score as f64 / TicketDraw::MEAN_BEST_SCORE as f64);
         // This share of the heights has a best score that is at least as high.

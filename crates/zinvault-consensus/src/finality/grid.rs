@@ -1,4 +1,4 @@
-//! Carries every vote to every voter over the connections of the [`VoterGrid`]. See `journal/vote-transport.md`.
+//! Carries every vote to every voter over the connections of the [`VoterGrid`]. See `journal/decisions/vote-transport.md`.
 //!
 //! The members of a few columns, which rotate with the height, are *aggregators*. A voter sends its vote to those of
 //! its row. Each passes its row's votes to its column, and all votes to its row once they make a quorum.

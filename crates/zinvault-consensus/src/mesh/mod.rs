@@ -1,7 +1,7 @@
 //! The near mesh: each node links to its nearest voters, and voters flood what uploads wait for over those links.
 //!
 //! A chain of short links is often faster than a direct one, and finishes any long hop in little time. The grid and
-//! gossip remain as the fallback. See `journal/near-mesh.md`.
+//! gossip remain as the fallback. See `journal/decisions/near-mesh.md`.
 
 mod flood;
 mod health;

@@ -1,4 +1,4 @@
-//! Refuses the busiest flows while many of them together overload the sealers. See `journal/gateway-overload.md`.
+//! Refuses the busiest flows while many of them together overload the sealers. See `journal/decisions/gateway-overload.md`.
 //!
 //! A volume is sealed in order, so an accepted filing delays all later ones. The holders' sealing wait shows an
 //! overload, but arrives too late to regulate it. The pending uploads are therefore kept to those that the recent rate

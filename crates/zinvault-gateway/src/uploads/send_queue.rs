@@ -2,7 +2,7 @@
 //!
 //! An account's uploads form *flows*, one for each program and top-level directory. A migration's flow is refused once
 //! its backlog is long, while a filing of the same account is accepted and passes it. When many flows overload the
-//! gateway together, those with the longest backlogs are refused first. See `journal/gateway-overload.md`.
+//! gateway together, those with the longest backlogs are refused first. See `journal/decisions/gateway-overload.md`.
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};

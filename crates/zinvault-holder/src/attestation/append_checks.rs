@@ -1,4 +1,4 @@
-//! Checks a holder's copy of a presealed append without waiting for its root. See `journal/early-checks.md`.
+//! Checks a holder's copy of a presealed append without waiting for its root. See `journal/decisions/early-checks.md`.
 //!
 //! Samples must stay secret until the chunks are fixed, which normally takes an announcement. A preseal has fixed them
 //! already, so the request leaves with the deals' block, and is answered once they are stored. The answer has all their

@@ -2,7 +2,7 @@
 //!
 //! Every node verifies every batch, so each one starts a *slot* in which its operator sends no other. Slots are short for
 //! attestations, and for a holder's record of deals without a preseal, from which their k blocks count. Other records
-//! have until their attestations are made. See `journal/preseal-records.md`.
+//! have until their attestations are made. See `journal/decisions/preseal-records.md`.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;

@@ -1,7 +1,7 @@
 //! Checks the new versions of co-holders' replicas, and sends the attestations with the operator's own seal records.
 //!
 //! A holder announces each root to its co-holders as soon as it is durable. Their checks, and the batches with the record
-//! and the attestations, run while the deals' block is being confirmed. See `journal/attestations.md`.
+//! and the attestations, run while the deals' block is being confirmed. See `journal/decisions/attestations.md`.
 
 mod append_checks;
 mod attester;

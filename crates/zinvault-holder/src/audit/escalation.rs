@@ -1,6 +1,6 @@
 //! What follows a failed routine check: a request for a heartbeat, and a demand only if a live holder keeps failing.
 //!
-//! A partition, a reboot or a slow link thus causes no chunk proofs on the ledger. See `journal/demand-budgets.md`.
+//! A partition, a reboot or a slow link thus causes no chunk proofs on the ledger. See `journal/decisions/demand-budgets.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 

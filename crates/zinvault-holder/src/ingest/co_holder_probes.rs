@@ -1,7 +1,7 @@
 //! Probes the other sealers of the volumes that take the operator's uploads, to notice a silent or slow one within a second.
 //!
 //! Slowness is relative to the other probed operators and to this one, so a busy network or a slow link accuses nobody.
-//! See `journal/silent-and-slow-holders.md` and `journal/release-on-report.md`.
+//! See `journal/decisions/silent-and-slow-holders.md` and `journal/decisions/release-on-report.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -2,7 +2,7 @@
 //! file to everybody before its offer.
 //!
 //! Each co-holder forwards the files that it accepts to one standby, so no holder sends a file more than twice. A
-//! standby signs nothing for them, and fetches whatever it lacks after the block. See `journal/sealing-on-arrival.md`.
+//! standby signs nothing for them, and fetches whatever it lacks after the block. See `journal/decisions/sealing-on-arrival.md`.
 
 use zinvault_ledger::crypto::PublicKey;
 use zinvault_ledger::ids::{DealId, OperatorId, VolumeId};

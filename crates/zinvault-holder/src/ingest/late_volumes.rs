@@ -1,7 +1,7 @@
 //! Tells from the ledger whether one volume is late with its deals, or many are.
 //!
 //! An operator with a slow link or CPU may answer short probes in time and still delay every file. In an overload many
-//! volumes are late at once, and a release would only add to the work. See `journal/release-on-report.md`.
+//! volumes are late at once, and a release would only add to the work. See `journal/decisions/release-on-report.md`.
 
 use std::collections::BTreeMap;
 

@@ -1,7 +1,7 @@
 //! Limits what an entry holder admits to what the volume's slowest sealer records in a few seconds.
 //!
 //! A sealer that is late has been busy, so its recent records show its real rate, whatever it has declared. Every entry
-//! holder reads them from the ledger, and needs no message from the sealer. See `journal/admission-control.md`.
+//! holder reads them from the ledger, and needs no message from the sealer. See `journal/decisions/admission-control.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 

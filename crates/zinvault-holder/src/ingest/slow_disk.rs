@@ -1,7 +1,7 @@
 //! Withdraws an operator from new work while its disk is much slower than those of its co-holders.
 //!
 //! The ledger knows only a full disk. That report also ends the operator's standby copies of open volumes, which no
-//! holder can do, and costs the other holders nothing. See `journal/silent-and-slow-holders.md`.
+//! holder can do, and costs the other holders nothing. See `journal/decisions/silent-and-slow-holders.md`.
 
 use zinvault_ledger::operator::Membership;
 

@@ -1,4 +1,4 @@
-//! Which files are sealed on arrival, before a block records their deals. See `journal/sealing-on-arrival.md`.
+//! Which files are sealed on arrival, before a block records their deals. See `journal/decisions/sealing-on-arrival.md`.
 //!
 //! A chunk's key depends on its deal and not on its position, so only the tickets have to wait for the block and its
 //! challenge. The loss of presealed chunks costs only time.
@@ -8,7 +8,7 @@ use zinvault_ledger::ids::{CHUNK_BYTES, VolumeId};
 use zinvault_ledger::parameters::Parameters;
 
 /// Waiting is always faster than a later record, which needs the same sealing. The limit keeps an offer within the time
-/// after which its volume pauses. See `journal/preseal-records.md`.
+/// after which its volume pauses. See `journal/decisions/preseal-records.md`.
 const PRESEAL_TIMEOUT_MS: u64 = 900;
 /// With tickets of up to this many bytes a block, sealing them a second time costs little.
 const MAX_RESEALED_BYTES: u64 = 512 << 10;

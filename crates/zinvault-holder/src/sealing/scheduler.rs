@@ -16,7 +16,7 @@ use crate::context::Context;
 const BACKOFF_DIVISOR: u64 = 10;
 /// That delay doubles up to this many times.
 const MAX_BACKOFF_DOUBLINGS: u32 = 4;
-/// A redundant repair starts only while fewer repairs than this run, and no needed one. See `journal/repair-windows.md`.
+/// A redundant repair starts only while fewer repairs than this run, and no needed one. See `journal/decisions/repair-windows.md`.
 const REDUNDANT_REPAIR_SLOTS: usize = 2;
 
 struct RunningTask {

@@ -1,7 +1,7 @@
 //! The batch equation of ZIP 215, with a cache of decompressed keys.
 //!
 //! The same voters and accounts sign again and again, and decompressing their keys is a quarter of the work.
-//! `ed25519_zebra::batch` takes only encoded keys. See `journal/fixed-cost.md`.
+//! `ed25519_zebra::batch` takes only encoded keys. See `journal/decisions/fixed-cost.md`.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::{LazyLock, PoisonError, RwLock};

@@ -1,6 +1,6 @@
 //! Ledger time, in which deadlines run, and ticks, in which signed records expire.
 //!
-//! Both follow the blocks' timestamps at any block rate, and stop during a stall. See `journal/ledger-time.md`.
+//! Both follow the blocks' timestamps at any block rate, and stop during a stall. See `journal/decisions/ledger-time.md`.
 
 use std::collections::VecDeque;
 use std::ops::Range;

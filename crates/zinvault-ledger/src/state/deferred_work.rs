@@ -3,7 +3,7 @@
 //! A change of an operator's standing takes effect in the operator's entry at once. A *sweep* then brings its volumes in
 //! line. All sweeps share one cursor that circles the volume ids, so a volume with several failed holders is visited
 //! once, neighbors share their Merkle paths and parity groups, and no sweep can delay another beyond one lap. See
-//! `journal/bounded-failure-blocks.md`.
+//! `journal/decisions/bounded-failure-blocks.md`.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};

@@ -1,6 +1,6 @@
 //! How long the operators would take to repair the loss of a tenth of them, and how much more they could repair in time.
 //!
-//! From protocol version 5 on, the ledger refuses new files beyond that. See `journal/repair-capacity.md`.
+//! From protocol version 5 on, the ledger refuses new files beyond that. See `journal/decisions/repair-capacity.md`.
 
 use serde::{Deserialize, Serialize};
 

@@ -1,6 +1,6 @@
 //! How the state holds a volume in memory: decoded while it is in use, and otherwise as its compressed encoding.
 //!
-//! The form is local to a node. It affects no hash, encoding or rule. See `journal/aged-archive.md`.
+//! The form is local to a node. It affects no hash, encoding or rule. See `journal/decisions/aged-archive.md`.
 
 use std::borrow::Cow;
 use std::io::{self, Read, Write};

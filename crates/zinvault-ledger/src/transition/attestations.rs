@@ -1,4 +1,4 @@
-//! Attestations, and the scan audits that stand in for them. See `journal/attestations.md`.
+//! Attestations, and the scan audits that stand in for them. See `journal/decisions/attestations.md`.
 
 use zinvault_seal::Hash;
 

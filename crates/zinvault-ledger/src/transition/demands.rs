@@ -1,7 +1,7 @@
 //! Demands: who may oblige a holder to prove a copy on the ledger, how often, and at what cost.
 //!
 //! Budgets bound the answers that the network must carry, so no deadline depends on other demands. Each voter has a
-//! budget of its own, which nobody else can use up. See `journal/demand-budgets.md`.
+//! budget of its own, which nobody else can use up. See `journal/decisions/demand-budgets.md`.
 
 use super::Transition;
 use crate::error::{BatchError, ensure};

@@ -1,4 +1,4 @@
-//! Keeps two holders from backdating a deal. See `journal/backdated-receipt.md`.
+//! Keeps two holders from backdating a deal. See `journal/bugs/uploads-and-reads/backdated-receipt.md`.
 //!
 //! A block's time is *disputed* for a volume if one holder's acknowledgement states a clock beyond the tolerance. Either
 //! that clock is ahead or the block is backdated, and the timestamps of the blocks after the seal records show which.

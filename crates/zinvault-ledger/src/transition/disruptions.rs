@@ -1,4 +1,4 @@
-//! What false alarms of a failure cost their operator. See `journal/repair-queues.md`.
+//! What false alarms of a failure cost their operator. See `journal/decisions/repair-queues.md`.
 //!
 //! A *disruption* closes the operator's open volumes or starts repairs, and then ends: a heartbeat after early repair or
 //! a suspension has begun, or a report of a full disk. Honest operators cause a few, so each has a budget for them.

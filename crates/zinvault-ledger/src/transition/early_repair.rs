@@ -1,6 +1,6 @@
 //! In a mass failure, replacements seal while the silent holders' deadlines still run.
 //!
-//! A holder that returns before its suspension loses nothing. See `journal/repair-deadlines.md`.
+//! A holder that returns before its suspension loses nothing. See `journal/decisions/repair-deadlines.md`.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -1,4 +1,4 @@
-//! Ends the wait for a holder or standby that the other holders find silent or slow. See `journal/release-on-report.md`.
+//! Ends the wait for a holder or standby that the other holders find silent or slow. See `journal/decisions/release-on-report.md`.
 //!
 //! One holder can already force a release, so these reports give no new power over a volume. They need the agreement of
 //! the other holders because they are sent within a second, when one bad link could explain what a holder sees.

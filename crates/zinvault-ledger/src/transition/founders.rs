@@ -2,7 +2,7 @@
 //!
 //! The ledger cannot tell a dead founder from a partitioned one, and each lapse raises the share of all others, an
 //! attacker included. A silent founder's weight therefore lapses at once only if finality needs that. See
-//! `journal/founder-weight.md`.
+//! `journal/decisions/founder-weight.md`.
 
 use std::cmp::Reverse;
 

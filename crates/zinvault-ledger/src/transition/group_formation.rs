@@ -1,4 +1,4 @@
-//! Forms parity groups, and records their shards once all signers agree. See `journal/parity.md`.
+//! Forms parity groups, and records their shards once all signers agree. See `journal/decisions/parity.md`.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -1,4 +1,4 @@
-//! Which volumes form a parity group, and when short groups merge. See `journal/parity.md`.
+//! Which volumes form a parity group, and when short groups merge. See `journal/decisions/parity.md`.
 //!
 //! A group that is not efficient forms only if its shards take less space than the standbys and shards that they replace.
 

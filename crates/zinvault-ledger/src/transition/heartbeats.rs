@@ -1,6 +1,6 @@
 //! How the ledger finds dead operators: a checker requests a heartbeat, and silence ends in a suspension.
 //!
-//! The answer is one signature, so a partition or a reboot causes no chunk proofs. See `journal/demand-budgets.md`.
+//! The answer is one signature, so a partition or a reboot causes no chunk proofs. See `journal/decisions/demand-budgets.md`.
 
 use super::Transition;
 use crate::error::{BatchError, ensure};

@@ -1,4 +1,4 @@
-//! A maintenance window from its handover to the audits after it. See `journal/maintenance.md`.
+//! A maintenance window from its handover to the audits after it. See `journal/decisions/maintenance.md`.
 //!
 //! An absent operator is suspended and its copies are repaired like any other's. Only the promotion of their
 //! replacements waits, until the window expires or a returning copy fails its audit.

@@ -1,4 +1,4 @@
-//! Spreads the copies of a volume over owners and sites, without changing anybody's share. See `journal/distinct-holders.md`.
+//! Spreads the copies of a volume over owners and sites, without changing anybody's share. See `journal/decisions/distinct-holders.md`.
 //!
 //! Every draw first ignores both. If it hits an owner or a site that the volume has, the drawn operator passes the draw
 //! to another one, which then owes a draw. Debts are bounded, so no declaration gains more than that bound, once.

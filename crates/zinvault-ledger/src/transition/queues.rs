@@ -1,6 +1,6 @@
 //! Serves the requests for replacements, parity groups and standbys, in that order and with bounded work.
 //!
-//! See `journal/repair-queues.md`.
+//! See `journal/decisions/repair-queues.md`.
 
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
 

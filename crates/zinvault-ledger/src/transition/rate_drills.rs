@@ -1,7 +1,7 @@
 //! Tests every operator's sealing rate once a week, so that a network without failures does not rely on declarations.
 //!
 //! A *drill* makes one operator a replacement in a few healthy volumes. It fetches, seals and records them like any
-//! repair, and each checked copy is then cancelled, so no holder, weight or escrow changes. See `journal/repair-capacity.md`.
+//! repair, and each checked copy is then cancelled, so no holder, weight or escrow changes. See `journal/decisions/repair-capacity.md`.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 

@@ -1,5 +1,5 @@
 //! Tests an operator's declared sealing rate with the repairs that the ledger assigns after another operator's failure or
-//! exit, or as a drill. Nobody chooses those volumes or their sources. See `journal/repair-capacity.md`.
+//! exit, or as a drill. Nobody chooses those volumes or their sources. See `journal/decisions/repair-capacity.md`.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 

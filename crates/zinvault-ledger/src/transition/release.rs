@@ -1,4 +1,4 @@
-//! Releases the unsaved deals of a stalled volume, so that no upload waits for a penalty. See `journal/release.md`.
+//! Releases the unsaved deals of a stalled volume, so that no upload waits for a penalty. See `journal/decisions/release.md`.
 
 use std::sync::Arc;
 

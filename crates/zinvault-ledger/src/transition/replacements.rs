@@ -1,7 +1,7 @@
 //! Who replaces a failed holder, and by when.
 //!
 //! Each operator has a window of repair work, and gets more only as its copies are checked. Its share thus follows its
-//! real rate, and one that stalls holds up no more than its window. See `journal/repair-windows.md`.
+//! real rate, and one that stalls holds up no more than its window. See `journal/decisions/repair-windows.md`.
 
 use super::Transition;
 use super::assignment::{Candidate, find_weighted_median};

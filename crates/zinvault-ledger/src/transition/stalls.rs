@@ -1,4 +1,4 @@
-//! What a volume that stalls, or takes no uploads, costs its holders in later draws. See `journal/release.md`.
+//! What a volume that stalls, or takes no uploads, costs its holders in later draws. See `journal/decisions/release.md`.
 //!
 //! The ledger cannot tell which end of a missing attestation is to blame, so it charges both. An operator that stalls
 //! is one end in all of its volumes, and an honest one only in some.

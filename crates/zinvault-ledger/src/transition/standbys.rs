@@ -1,4 +1,4 @@
-//! A standby's way from its first record to its promotion or removal. See `journal/standbys.md`.
+//! A standby's way from its first record to its promotion or removal. See `journal/decisions/standbys.md`.
 
 use zinvault_seal::Hash;
 
@@ -238,7 +238,7 @@ impl Transition<'_> {
 
     /// Ends the wait for one late standby if all the others have the deals. It stays active, and must catch up like a new one.
     ///
-    /// The slowest of a volume's sealers would otherwise set the time of every receipt. See `journal/tail-of-saved.md`.
+    /// The slowest of a volume's sealers would otherwise set the time of every receipt. See `journal/decisions/tail-of-saved.md`.
     fn let_last_standby_trail(&mut self, volume: &mut Volume) -> Option<OperatorId> {
         let block_count = self.state.pace().count_blocks(TRAILING_ROUND_TRIP_COUNT);
         let is_due = |timeout: &ProgressMark| timeout.height + block_count <= self.height() + TIMEOUT_BLOCKS;

@@ -1,4 +1,4 @@
-//! Updates the queue of open volumes from the deals of one block. See `journal/upload-order.md`.
+//! Updates the queue of open volumes from the deals of one block. See `journal/decisions/upload-order.md`.
 //!
 //! The ledger cannot see an upload that an entry holder refuses, but it sees where senders go instead. Anyone can buy
 //! that evidence, so it changes only the order and the entry holder, and costs no holder anything.

@@ -13,7 +13,7 @@ use crate::operator::OperatorKeys;
 use crate::records::{AuditAnswer, KeyedSignature, Signable};
 use crate::state::State;
 
-/// The part of the other custodians that must confirm an answer. `journal/withheld-chunks-not-audited.md` has the odds.
+/// The part of the other custodians that must confirm an answer. `journal/bugs/withholding/withheld-chunks-not-audited.md` has the odds.
 const REQUIRED_PERCENT: usize = 40;
 /// Up to this many other custodians, as in a volume without parity, a demand needs no confirmation. A coalition that
 /// has all of them could otherwise repeat demands until it has every copy.

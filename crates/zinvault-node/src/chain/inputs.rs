@@ -1,7 +1,7 @@
 //! Collects what waits for the engine, the most urgent first.
 //!
 //! Thread wake-ups and system calls cost more than checking a vote or a small batch, so those are taken in groups. A
-//! group shares one verification, and is relayed to each neighbor in one write. See journal/node-threads.md.
+//! group shares one verification, and is relayed to each neighbor in one write. See journal/decisions/node-threads.md.
 
 use std::time::Duration;
 

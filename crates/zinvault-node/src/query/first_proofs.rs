@@ -1,4 +1,4 @@
-//! Selects the `Saved` proof for a deal whose holders do not answer. See journal/recovered-receipt-names-later-block.md.
+//! Selects the `Saved` proof for a deal whose holders do not answer. See journal/bugs/catalog/recovered-receipt-names-later-block.md.
 //!
 //! The ledger keeps only a volume's latest proofs. They cover every saved file, but name later blocks than most first
 //! receipts, whose proofs are in the holders' logs and in the blocks.

@@ -128,7 +128,7 @@ impl SealingJob {
     }
 
     /// Repairs that are not urgent run by their deadlines. With equal shares they would end together, and the threads
-    /// would idle while the next ones are assigned and start. See `journal/repair-rate.md`.
+    /// would idle while the next ones are assigned and start. See `journal/decisions/repair-rate.md`.
     pub(super) fn get_work_order(&self) -> WorkOrder {
         let volume =
             self.view.tip.state.get_volume(self.task.volume_id).filter(|_| self.task.kind.is_ordinary_repair());

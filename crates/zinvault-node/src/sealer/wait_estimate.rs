@@ -1,4 +1,4 @@
-//! Estimates how long a new filing would wait for the sealing threads. See `journal/gateway-overload.md`.
+//! Estimates how long a new filing would wait for the sealing threads. See `journal/decisions/gateway-overload.md`.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;

@@ -1,4 +1,4 @@
-//! What a node's processor and network link cost. `journal/simulator-costs.md` derives the constants from real nodes.
+//! What a node's processor and network link cost. `journal/decisions/simulator-costs.md` derives the constants from real nodes.
 
 use crate::config::WorldConfig;
 

@@ -3,7 +3,7 @@
 //! They have no multiplexer, and so no window but TCP's. Gossip, direct messages and short frames stay on the control
 //! connection, where no file data is ahead of them. Each side states in a [`DataOffer`] how many data connections it
 //! permits and needs, and the side that dialed the control connection opens and closes them. See
-//! journal/data-connections.md.
+//! journal/decisions/data-connections.md.
 
 mod connection;
 mod queue;

@@ -1,4 +1,4 @@
-//! Spreads the packs over several disks, and confines the failure of one to its own packs. See `journal/several-disks.md`.
+//! Spreads the packs over several disks, and confines the failure of one to its own packs. See `journal/decisions/several-disks.md`.
 //!
 //! A pack lies on the disk whose directory has its file, so no table on disk can disagree with the files.
 

@@ -22,7 +22,7 @@ use zinvault_ledger::withholding::OrderKind;
 use crate::output::Output;
 use crate::process::{build_runtime, listen_for_shutdown};
 
-/// The allocator keeps freed memory for each thread, so these bound memory too. See journal/client-memory.md.
+/// The allocator keeps freed memory for each thread, so these bound memory too. See journal/decisions/client-memory.md.
 const WORKER_THREAD_COUNT: usize = 4;
 /// Covers the concurrent receipt writes and hashes of `put`, and leaves threads for the reads of its uploads.
 const MAX_BLOCKING_THREAD_COUNT: usize = 48;

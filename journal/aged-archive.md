@@ -1,152 +1,0 @@
-# Costs that grow with the archive
-
-## The problem
-
-Every latency figure came from a network that started empty. At the expected rate, 600 operators hold 400,000 volumes and a
-billion files after 1.2 years. A reading of the code for work that grows, and a generated state of that size, gave the
-"before" column. This entry covers what could change under protocol version 4, with the same state roots and snapshot format.
-
-All timings are from a 32-core machine whose load average was between 40 and 570, on four of its cores. No quiet machine was free.
-Memory, bytes and counts are reliable. Times vary by a third between runs, so each is given with its range.
-
-| At 400,000 volumes | Before | Now | Target | What the rest needs |
-| --- | --- | --- | --- | --- |
-| Slowest block, 60 operators fail | 0.34 to 0.39 s | 0.33 to 0.48 s: **no gain** | 30 ms | Version 5: derive a copy's status from its operator |
-| The same, 120 | 0.42 s | 0.39 s | 30 ms | The same |
-| Memory of the state; during those failures | 1,692 MiB; 1,740 MiB (60) | 738 MiB; 1,108 and 1,312 MiB | | |
-| Memory of a node without copies | 1,734 MiB | 833 MiB | 800 MiB | Version 5: a closed volume without its accumulator and `Saved` path |
-| Snapshot writes a day, calculated | 370 GB | 18 GB | 20 GB | |
-| Audit answers a day, calculated | 41 GB | 41 GB | 10 GB | Version 5: a fixed budget of proofs for each audit |
-| Chunk proof from an idle volume | 7.8 to 17 ms, 2.2 MB read | 0.22 ms, about 120 KB (calculated) | 1 ms | |
-| Crash to first look-up | 8.8 to 9.9 s | 10.3 to 20.3 s under heavier load: **no gain shown** | 5 s | See "Restart" |
-| A new node's index | 41 volumes/s, 148 GB | 300 volumes/s from seven holders, 148 GB | 20 min, 20 GB | Version 5: a commitment to each volume's 8-byte keys |
-| One damaged index page, 100 million files | all 15 GB again, calculated | 26 MB in 31 s; 2.6 MB in 22 s with 40,000 volumes | its range | |
-| Repair of a tenth | 98 min, unreported | 98 min, reported with a warning | refusal | Version 5: tested sealing rates, and a limit on new deals |
-
-At 3,000,000 volumes, by linear extrapolation: 5.5 GiB of state, 25 to 40 s to load it, and failure blocks of over a second.
-The state alone fills a machine of 4 GiB at about 2 million volumes, instead of 900,000.
-
-## Passes that are gone
-
-| Pass | Was | Is |
-| --- | --- | --- |
-| Two gauges on each view, and the activity route for each block | all waiting repairs, 0.2 to 0.4 s | three entries of the volume index |
-| Interim plan, each time unit of a stall | all volumes | one hash for each id once in a stall, then the volumes that start within six reachable operators |
-| Kept histories, each time unit | all of them | the changed volumes; the directory is listed at 128 names a pass on average |
-| Each final block during a backfill | all incomplete volumes | the changed and the filled ones |
-| Each scheduled audit and refresh job | all of the operator's volumes | 16 bytes for each of its copies, in the index |
-
-These were not timed again. Tests compare the first three with the full pass.
-
-## Memory: packed volumes
-
-A closed volume has 2.1 KB of encoding and took 3.8 KB. Smaller structs would have left about 2.8 KB (calculated), so idle volumes
-are now held as their LZ4 encoding. `get_volume` must return a reference, so it decodes into the entry, and each block
-packs 1/1,024 of the ids again. That alone gave 707 MiB, with the index's sets keyed by operator once.
-
-The trap is any pass that decodes much. Parity groups read 18 volumes for each one that changed, so a tenth of the operators would have
-decoded the whole archive; they now read a 48-byte summary. Audits and refresh jobs read all 2,250 volumes of some operator every few
-seconds; their fields moved into the index, for 33 MiB. A failure still decodes what it rewrites, for about seven minutes.
-A joining node peaks at 1,554 MiB, because it holds the download too.
-
-The benchmark prints its state roots. They are equal before and after, through 1,000 blocks with 135,000 suspended copies.
-
-## Failure blocks: what failed
-
-Version 4 makes a block rewrite about 4,500 volumes, in 60 blocks. The time of such a block, in ms, with packed volumes:
-
-| Phase | One thread | Four threads |
-| --- | --- | --- |
-| Decode, edit and index the volumes | 80 to 110 | 80 to 175 |
-| Check their parity groups | 50 to 78 | 28 to 74 |
-| Hash | 36 to 61 | 20 to 38 |
-| Find refresh candidates, count events, free the parent | 25 to 75 | 45 to 75 |
-| Assign replacements, in the first blocks | up to 45 | up to 74 |
-
-The guess was that allocations in the index and serial hashing dominated. Removing the index's allocations gained nothing that the noise
-let through, and neither did mimalloc (447 ms of CPU against 400). The profile is flat: about 60 us a volume of cache misses, spread over
-a trie of depth 19, the clones and the B-trees. Threads shorten the two read-only phases, and decoding takes back about as much.
-The edits cannot run in parallel, because they share operators, outcomes and the order of both. At 40,000 volumes the slowest block went
-from 299 to 239 ms, in one run each. Only writing fewer volumes reaches 30 ms: a suspension in constant time, or at most 400 volumes a block.
-
-## Restart
-
-Loading the snapshot took 5.5 to 5.8 s on one thread. Other threads now pack and hash while one decodes: 3.3 to 5.5 s, for 7 to 8.5 s of CPU.
-The first version took 6.5 to 7 s, because threads freed each other's memory and waited for the heap's lock. Now each frees its own.
-
-The real node did not get faster: 10.3 and 11.4 s in one run, 15.7 and 20.3 s in another. It shared four cores with 595 stand-in voters and
-other work, and the earlier release was not run beside it, so a quiet machine must settle whether the extra CPU is a loss. What is left: the volumes are decoded
-twice, since the index may only see a state whose root is verified; and up to 96 MiB of blocks are replayed. Storing the packed entries, their
-hashes and the index in a local format would remove the first. A change of parameters still rebuilds the index inside a block, in seconds.
-
-## Snapshot writes
-
-Writing 20 GB as whole snapshots means one an hour, and a replay of about 40 s. One cumulative delta needs 48 GB at its best interval (both
-calculated). So deltas are appended until they reach half the snapshot. A delta over 400 peak blocks has 7.9 MB, measured, and 3,300 audited volumes
-add 7 MB. That gives 410 deltas and 13 snapshots a day. A peer's request replaces a snapshot that lags by four deltas, so a peer that
-keeps asking raises the writes to about 100 GB.
-
-Two costs remained, of which the first is [fixed](#version-5). Without its deltas, after damage or a downgrade, a restart reads all blocks since the whole snapshot into memory before it
-replays them: up to 32 intervals of 96 MiB instead of one (calculated). A limit on those blocks would discard final blocks on every node after
-a common fault, so the replay has to read them one at a time. And the one task that serves catching-up peers writes the replacement
-snapshot itself, so their block requests wait for that write.
-
-## Idle volumes
-
-A larger cache would need 5 GB for 2,250 copies. The look-up file has 1.1 MB for each GiB instead. It stores no inner Merkle nodes: a path is
-computed from one page and the pages' roots. The first access after any change of the log still replays it. The figure has one sealing round and
-a warm page cache. A file of 32 KiB takes 0.07 ms, and the check of a copy at a start 0.02 ms. Receipts and audit answers still load the volume.
-
-## The file index
-
-The backfill ran against seven nodes of the previous release, with 1,700 volumes of a few files and round trips of 200 ms: 41 s before, 5.8 s now.
-Twelve requests for each holder were the limit there. With full volumes, 64 MiB in flight allow 800 a second (calculated), so the link decides:
-20 minutes need 1 Gbit/s. The first window compared each response with its own holder's fastest. A holder that started under congestion took the
-queue for its distance, and a test with other holders found the window at 34 MB on a link of 100 Mbit/s. Now the fastest of all bounds it too.
-
-With two of 14 operators frozen and about 100 volumes, the backfill took 20 s, against 1.7 s in the previous release: a round waited for the
-timeout of each holder's first request. It now ends soon after the last holder that has ever answered. One that stops midway still costs a timeout.
-
-The entries of a lost page cannot be derived locally, since catalog entries are covered without one. They are copied from two operators that agree,
-with the existing request, and are therefore not verified against the ledger. A page of a very small run spans most keys, and still empties the index.
-
-## The join that never ended
-
-`full_store` had 595 voters that claimed the last block and never answered. A joiner asks one peer at a time and waits up to 80 s for each.
-It does not hang: it finished after 802 s, against 544 s with a third of them silent and 439 s with voters that refuse, in three runs that starved
-each other of CPU. With refusing voters, three other runs took 96 to 116 s. So the wait grows with the connected peers that serve nothing, and
-asking a second peer after a short time would bound it.
-
-## Version 5
-
-[Failure blocks](bounded-failure-blocks.md), [the archive's limit](repair-capacity.md), [audit answers](audit-budget.md) and [the rate of a real repair](repair-rate.md) have their own entries.
-
-**Restart.** On a quiet machine, with the same generated data of version 4 and alternating runs, fe01e26 took 8.1 to 11.5 s to its first look-up, and this release 5.3 to 6.9 s. One of the three
-runs of fe01e26 exceeded the benchmark's time limit and has no figure. So the slower restarts above were the machine's load. The first HTTP response comes after 4.4 to 5.1 s, and the second decoding still stands in the way of 5 s.
-
-**Memory.** A volume that can take no further deal drops its accumulator at its next write, which an audit causes within about a day. With the new digest of keys, the state went from 738 to 670 MiB.
-The `Saved` path stays, because parity recovery needs it.
-
-**The file index.** Each new volume has a hash chain over the 8-byte keys of its deals, with one value for each unsaved append, so that a release can return to it. A sum of hashes would need no such
-values, but can be forged for large sets. Volumes with deals of version 4 have no digest, since the ledger no longer has those deals, and still cost 148 bytes a file.
-
-**Lost deltas.** The store now applies the blocks itself after every 256 MiB, and hands the engine a later snapshot. A lazy list of blocks would have needed a second way to look ahead for the last certificate.
-After a block that does not apply, such as the first after a restart without a quorum, the engine still gets all the rest.
-
-## The main job
-
-Made-up volumes fail their spot checks, and filling 40,000 by uploads takes hours. The `aged_network` benchmark therefore plans the state by the ledger's rules, seals every copy offline, and puts their roots and one made-up
-block of `Saved` outcomes under a snapshot. For 40,000 small volumes and a billion index entries, it took four minutes on 32 cores, its own build included. Its first shards had a format byte before each deal entry. Only a test that destroyed three holders showed that.
-
-The [figures](../docs/performance.md#the-main-job-on-an-aged-network) show no cost of age while nothing fails. A node has 370 to 380 MiB there after the repair has begun, against 80 in the young network, and that difference is not explained.
-The repair of tiny volumes is limited by the ledger's 250 assignments a second and not by sealing. All 90 survivors apply, fetch and attest that on one machine, which had 27 of its 32 cores busy before, so receipts took 13 to 14 s at the median.
-Whether a node with its own cores is slowed is not shown. The attester's pass over all recent repairs at each event was a fifth of the asynchronous threads' time in a small network, and is the first thing to fix.
-One node once logged that its ticket made no valid block, because the ticket's file had no paid deal on record. The cause was not found.
-
-The index was in the page cache. Small volumes hide the bytes of audits and of loading logs. The sphere was not run.
-
-**A new node's index.** The stand-in voters of `full_store` now serve keys, so that a real node can be timed to a complete index. On four cores they dial each other until they starve, and the node, at a tenth of a core, got 84 volumes a second.
-That run was stopped at 30 of 100 million entries. With 2.5 million in 1,000 volumes, the index was complete and correct 112 s after the start, and 71 s after the last final block. It needs a larger machine.
-
-**Memory.** A node of version 5 has 808 MiB, of which the state is 660. Generated volumes share their times and escrows, so real ones compress worse. A compression dictionary was therefore not tried: it would mostly gain on generated data.
-The 320 bytes of each `Saved` path and the 300 of the trie for each volume are what is left to remove.
