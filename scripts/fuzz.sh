@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Usage: scripts/fuzz.sh SECONDS [TARGET...]
-# Runs each fuzz target for SECONDS on one core, and stops at the first failure. See docs/fuzzing.md.
+# Runs each fuzz target for SECONDS on one core, and stops at the first failure. See docs/internals/fuzzing.md.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 

@@ -1,4 +1,4 @@
-# Alert rules for a network with the production profile. docs/operator.md has the remedies.
+# Alert rules for a network with the production profile. docs/operations/recovery.md has the remedies.
 groups:
   - name: zinvault-node
     rules:

@@ -1,4 +1,4 @@
-//! One libFuzzer executable for all targets. `ZINVAULT_FUZZ_TARGET` selects one. See `docs/fuzzing.md`.
+//! One libFuzzer executable for all targets. `ZINVAULT_FUZZ_TARGET` selects one. See `docs/internals/fuzzing.md`.
 
 #![no_main]
 

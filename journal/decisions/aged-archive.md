@@ -138,7 +138,7 @@ After a block that does not apply, such as the first after a restart without a q
 Made-up volumes fail their spot checks, and filling 40,000 by uploads takes hours. The `aged_network` benchmark therefore plans the state by the ledger's rules, seals every copy offline, and puts their roots and one made-up
 block of `Saved` outcomes under a snapshot. For 40,000 small volumes and a billion index entries, it took four minutes on 32 cores, its own build included. Its first shards had a format byte before each deal entry. Only a test that destroyed three holders showed that.
 
-The [figures](../../docs/performance.md#the-main-job-on-an-aged-network) show no cost of age while nothing fails. A node has 370 to 380 MiB there after the repair has begun, against 80 in the young network, and that difference is not explained.
+The [figures](../../docs/reference/performance.md#the-main-job-on-an-aged-network) show no cost of age while nothing fails. A node has 370 to 380 MiB there after the repair has begun, against 80 in the young network, and that difference is not explained.
 The repair of tiny volumes is limited by the ledger's 250 assignments a second and not by sealing. All 90 survivors apply, fetch and attest that on one machine, which had 27 of its 32 cores busy before, so receipts took 13 to 14 s at the median.
 Whether a node with its own cores is slowed is not shown. The attester's pass over all recent repairs at each event was a fifth of the asynchronous threads' time in a small network, and is the first thing to fix.
 One node once logged that its ticket made no valid block, because the ticket's file had no paid deal on record. The cause was not found.

@@ -22,7 +22,7 @@ The files and the public index go out together, and one atomic catalog entry nam
 Each deal could carry a part of the entry, but the replay would have to keep incomplete parts across checkpoints. Or the entry could follow the deals' first
 acknowledgements, but it would then list deals that may be released.
 
-Bundles [take under 10 s](../../docs/performance.md#bundles) while the sealers have CPU to spare, and two or three times that when they have none. A mean of 7.2 s divided as follows:
+Bundles [take under 10 s](../../docs/reference/performance.md#bundles) while the sealers have CPU to spare, and two or three times that when they have none. A mean of 7.2 s divided as follows:
 
 | stage | seconds |
 | --- | --- |

@@ -35,7 +35,7 @@ bisected when it fails.
 | Chain proof, which a block's receipts share | 92,864 | 76,169 | 104,921 |
 | The same in Base64, as a standalone receipt embeds it | 123,820 | 101,560 | 139,896 |
 
-A file's own part of a receipt contains no vote, so it is the same in all three (`docs/receipts.md`).
+A file's own part of a receipt contains no vote, so it is the same in all three (`docs/guide/receipts.md`).
 
 ## Choice
 

@@ -34,7 +34,7 @@ the copies, and thus of the weight, until their disks are full. The rule therefo
 
 ## What liars gain
 
-Four lies, against 1, 2, 5 and 25 honest sites, each with three strategies: no copies, and no whole volumes beyond the noise. The [figures](../../docs/performance.md#placement) have the means.
+Four lies, against 1, 2, 5 and 25 honest sites, each with three strategies: no copies, and no whole volumes beyond the noise. The [figures](../../docs/reference/performance.md#placement) have the means.
 A coalition that declares its one site truthfully has no whole volume. Two effects remain:
 
 - A coalition that joins one site and stalls every mixed volume is seldom drawn beside that site's honest operators, so the others bear more of the stalls' charges. The worst honest share was 0.77. The coalition got no copies.

@@ -69,4 +69,4 @@ withhold or inflate its tips, so a final block that the voter has produced since
 Two seeds of `double-signing` once halted this way, and later passed by chance. `weight-shift` builds the case: the
 coalition cuts off 10 of 31 founders for 15 minutes, and then signs twice. From 10 members it reached 37.0% and halted
 the network in three of six seeds, without a disagreement. From 8 members it reached 29.6% and halted none. No rule
-can remove this, as `founder-weight.md` shows, so `docs/security.md` states the margin.
+can remove this, as `founder-weight.md` shows, so `docs/protocol/security.md` states the margin.

@@ -20,7 +20,7 @@ Among 600 operators with 400,000 volumes, any two share about seven (calculated)
 A whole scan audit of each returning copy would put about 800 MB into blocks for 2,000 copies. Each gets a scan of a 24th and a share of 512 samples instead, about 20 MB in all (calculated).
 That finds a deleted copy at once, and a partly deleted one only with some probability. The scheduled audits do the rest.
 
-The substitute's fee is a day of the copy's pay. Sealing costs about a week's at the prices in `docs/audits.md`, but that would make a monthly window cost a quarter of an operator's income.
+The substitute's fee is a day of the copy's pay. Sealing costs about a week's at the prices in `docs/protocol/audits.md`, but that would make a monthly window cost a quarter of an operator's income.
 
 ## Abuse
 
@@ -37,7 +37,7 @@ An operator above 2% does not count toward its own limit. Requiring it to be alo
 
 ## Results
 
-In the ledger's model, restarting ten operators in turn for 200 s each assigned over 100 repairs without windows, and none with them. `docs/performance.md` has the real runs.
+In the ledger's model, restarting ten operators in turn for 200 s each assigned over 100 repairs without windows, and none with them. `docs/reference/performance.md` has the real runs.
 
 ## What stands in the way
 

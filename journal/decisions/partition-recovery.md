@@ -28,4 +28,4 @@ The row was not measured again on real processes, so the simulated cause may not
 
 ## What stands in the way
 
-If both sides have made blocks, the chain resumes only after the [conflict wait](../../docs/finality.md#a-round): 24 s with 100 voters, and 32 s with 600. At full size, the target's window then starts before the first block.
+If both sides have made blocks, the chain resumes only after the [conflict wait](../../docs/protocol/finality.md#a-round): 24 s with 100 voters, and 32 s with 600. At full size, the target's window then starts before the first block.

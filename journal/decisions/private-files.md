@@ -3,7 +3,7 @@
 ## Problem
 
 Every stored byte was readable by anybody who had its id, and the ids are on the ledger. A court with a sealed filing had to encrypt it with another tool,
-and lost ranges, `verify --file` and the free repetition of an upload. The format and the rules are in [the manual](../../docs/private-files.md).
+and lost ranges, `verify --file` and the free repetition of an upload. The format and the rules are in [the manual](../../docs/guide/private-files.md).
 
 ## The format
 
@@ -49,4 +49,4 @@ The first version of `put` compared only catalog paths. A review found that `put
 - Equal ids let every token that may upload test a guess. A secret for each token would prevent that, but end deduplication within the account.
 - HTTP and S3 let a public upload replace a private name, as S3 does. A check would put a catalog read before every named upload.
 
-[Performance](../../docs/performance.md#private-files) has the timings.
+[Performance](../../docs/reference/performance.md#private-files) has the timings.

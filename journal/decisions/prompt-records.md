@@ -47,7 +47,7 @@ load that they can carry. The figure is the mean share of released deals.
 | the same, and timed-out checks repeated unchanged, as landed | 0.31 | 1 of 12 |
 
 An answer time includes the queue that the offers cause, so following it admits more into a congested link, and a shorter timeout repeats bytes. The
-8 s therefore stay, as the limit that `delay_bound_ms` implies. [Probes](../../docs/uploads.md#silent-and-slow-holders) end an offer to a silent co-holder much sooner.
+8 s therefore stay, as the limit that `delay_bound_ms` implies. [Probes](../../docs/protocol/uploads.md#silent-and-slow-holders) end an offer to a silent co-holder much sooner.
 Most bytes in that scenario are proofs: a block with 16 KB of uploads causes twelve checks of 27 KB each (calculated).
 
 **Spacing by the queue delay.** A node whose inputs wait spaces its seal batches by eight times that delay. It was added after the simulated CPU overload forked 10.1% of its heights,

@@ -27,7 +27,7 @@ so it is ignored for ten minutes once an order contradicts it. These changes wer
 
 ## Results
 
-[Performance](../../docs/performance.md#failures) has the real runs. Simulated, 100 operators at the peak, one seed each, for the uploads from 10 s before the fault to 20 s after:
+[Performance](../../docs/reference/performance.md#failures) has the real runs. Simulated, 100 operators at the peak, one seed each, for the uploads from 10 s before the fault to 20 s after:
 
 | p99; slowest, in seconds | version 4 | reports, at version 4's pace | with version 5's pace and preseals |
 | --- | --- | --- | --- |

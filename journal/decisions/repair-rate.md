@@ -88,6 +88,6 @@ Every upload got its receipt. **The target of 70% is missed.** Of the second run
 ## What stands in the way
 
 The tail is one copy of 10 s in a repair of 50 s. At 40,000 volumes it is one of 25, and the working rate of 72% is what counts. The simulator therefore ran with nodes at 72% of their declared rate; see the
-[figures](../../docs/performance.md#repair). It still shares the threads equally among repairs. The run with each operator's share of 400,000 volumes (`--archive-volumes 400000 --sealing-mb-s 450 --link-mbit-s 10000`) was stopped unfinished after 44 minutes. A smaller first window would shorten the tail, but only of repairs that are far within their 15 minutes.
+[figures](../../docs/reference/performance.md#repair). It still shares the threads equally among repairs. The run with each operator's share of 400,000 volumes (`--archive-volumes 400000 --sealing-mb-s 450 --link-mbit-s 10000`) was stopped unfinished after 44 minutes. A smaller first window would shorten the tail, but only of repairs that are far within their 15 minutes.
 
 The archive's limit would be too high by the same factor if operators declared the rate of their cores. [Drills](repair-capacity.md#drills) measure the whole path.

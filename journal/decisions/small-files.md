@@ -37,4 +37,4 @@ On 48 operators, three gateways saved 160,000 files of 32 KB a minute with a p50
 
 - A gateway that lacks CPU does not degrade gently. On hosts with 38% and 52% of stolen time, transfers and look-ups took up to 8 s, connections piled up to the limit, and uploads had no receipt after 20 s.
   Nothing refuses uploads early for the gateway's own load, and the look-up has no priority for filings.
-- The clients' two requests for each file remain. A [bundle](../../docs/bundles.md) has one.
+- The clients' two requests for each file remain. A [bundle](../../docs/guide/bundles.md) has one.

@@ -10,7 +10,7 @@ On [1,000 nodes](version-5-at-full-size.md), `Saved` took 0.9 s on average, but 
 | Deals from 15 to 27 s | 269 | 0.9 to 1.5 s | Late acknowledgements too, so a holder was slow. One host with 26% stolen time had three sealers |
 | Files above 4 MiB | about 100 | 1.7 to 2.2 s | Their `Saved` took only 1.2 s |
 
-A receipt waited for the slowest of six sealers, and uploads kept going to a volume whose sealer was slow. The load test now [traces](../../docs/devnet.md#zinvault-bench) the last input of each `Saved`.
+A receipt waited for the slowest of six sealers, and uploads kept going to a volume whose sealer was slow. The load test now [traces](../../docs/guide/devnet.md#zinvault-bench) the last input of each `Saved`.
 
 ## Changes
 

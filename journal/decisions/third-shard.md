@@ -23,7 +23,7 @@ Calculated for 400,000 closed volumes, except the first and the last row.
 ## Costs
 
 - Nine signers fetch each byte instead of six, with 300 MiB of buffers instead of 200.
-- Decoding reads 24 volumes instead of 16. [Shared decoding](../../docs/parity.md#shared-decoding) divides that among the same 16 peers. The repair under sabotage was not simulated again at full size.
+- Decoding reads 24 volumes instead of 16. [Shared decoding](../../docs/protocol/parity.md#shared-decoding) divides that among the same 16 peers. The repair under sabotage was not simulated again at full size.
 - One liar among the signers abandons a group. With a quarter lying and before probation excludes them, a group needs 13 attempts instead of 5.6 (calculated).
 
 Below 50 operators a tenth is at most four, who almost never hold three volumes of one group, and nine idle signers are hard to find. Such networks keep 16 + 2.

@@ -24,6 +24,6 @@ candidate would make two blocks, and split the finality votes over identical con
 
 ## Result
 
-The [simulator](../../docs/simulator.md) runs junk mining and grinding against this lottery and against plain EPoW. An
+The [simulator](../../docs/internals/simulator.md) runs junk mining and grinding against this lottery and against plain EPoW. An
 attacker that is both the producer and the first witness can still grind the next challenge. That raises its share of
 blocks, but not its weight, and receipts rest on weight.

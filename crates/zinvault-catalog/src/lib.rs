@@ -1,7 +1,7 @@
 //! An account's catalog: every deal that it made and every name that it gave, encrypted and stored on the network.
 //!
 //! The ledger holds one pointer for each account, which names the catalog's checkpoint, and a log of the entries that the
-//! checkpoint has not absorbed. `docs/catalog.md` has the design.
+//! checkpoint has not absorbed. `docs/guide/catalog.md` has the design.
 //!
 //! ```no_run
 //! # async fn store_and_read() -> Result<(), Box<dyn std::error::Error>> {

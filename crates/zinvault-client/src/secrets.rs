@@ -214,7 +214,7 @@ mod tests {
 
     #[test]
     fn manual_and_source_code_about_accounts_are_accepted() {
-        for text in [include_str!("../../../docs/gateway.md"), "add(accounts, token='t', key_file='k')"] {
+        for text in [include_str!("../../../docs/guide/gateway.md"), "add(accounts, token='t', key_file='k')"] {
             assert!(!is_refused(text.as_bytes(), 1000));
         }
     }

@@ -1,4 +1,4 @@
-//! The format of private files, which `docs/private-files.md` specifies.
+//! The format of private files, which `docs/reference/private-file-format.md` specifies.
 //!
 //! A stored file is the padded plaintext under STREAM with AES-256-GCM, and a [`Trailer`]. Encryption is deterministic:
 //! a file's key derives from its account's secret and its content, so equal content is stored and paid for once.

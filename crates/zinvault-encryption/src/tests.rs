@@ -49,7 +49,7 @@ fn manual_has_the_test_vectors() {
     for size in [0, 1_048_321] {
         let (key, file) = encrypt_file(&SECRET, &generate_plaintext(size));
         let row = format!("| {size} | {} | `{}` | `{}` |", file.len(), blake3::hash(&file), key.export_text());
-        assert!(include_str!("../../../docs/private-files.md").contains(&row), "{row}");
+        assert!(include_str!("../../../docs/reference/private-file-format.md").contains(&row), "{row}");
     }
 }
 

@@ -1,4 +1,4 @@
-//! What an operator states about who and where it is. Nobody can check it. See `docs/placement.md`.
+//! What an operator states about who and where it is. Nobody can check it. See `docs/protocol/placement.md`.
 
 use std::num::NonZeroU64;
 

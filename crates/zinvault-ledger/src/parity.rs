@@ -1,6 +1,6 @@
 //! Parity groups: two or three Reed-Solomon shards over several closed volumes, each shard a volume of its own.
 //!
-//! See `docs/parity.md`.
+//! See `docs/protocol/parity.md`.
 
 use std::sync::Arc;
 

@@ -1,4 +1,4 @@
-//! Standbys: further copies that protect a volume until parity does. See `docs/standbys.md`.
+//! Standbys: further copies that protect a volume until parity does. See `docs/protocol/standbys.md`.
 
 use std::ops::Bound;
 

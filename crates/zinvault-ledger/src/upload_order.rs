@@ -1,4 +1,4 @@
-//! The public order in which open volumes take uploads. See `docs/uploads.md`.
+//! The public order in which open volumes take uploads. See `docs/protocol/uploads.md`.
 //!
 //! Every node receives every batch, and each volume with new deals causes about six batches in a block. Uploads
 //! therefore go to the first few volumes of a queue, and to as many more as the recent load needs. The queue has two

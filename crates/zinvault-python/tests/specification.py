@@ -1,4 +1,4 @@
-"""Follows docs/receipt-format.md without the Rust library, to test that the page is complete and right."""
+"""Follows docs/reference/receipt-format.md without the Rust library, to test that the page is complete and right."""
 
 import base64
 import datetime

@@ -28,7 +28,7 @@ def test_package_is_installed_outside_the_checkout():
 
 
 def test_example_of_the_manual_works():
-    manual = (pathlib.Path(__file__).parents[3] / "docs/python.md").read_text()
+    manual = (pathlib.Path(__file__).parents[3] / "docs/guide/python.md").read_text()
     script = "".join(part.split("```")[0] for part in manual.split("```python\n")[1:])
     script = script.replace('"client.toml"', repr(CONFIGS[0])).replace('"genesis.json"', repr(CLUSTER["genesis"]))
     content = random.randbytes(3_000_000)

@@ -2,7 +2,7 @@
 //!
 //! The real ledger and consensus engine run in virtual time, in a [`world::World`] of simulated links, clocks and
 //! disks. Everything else is an [`simulation::Actor`]: holders, clients, faults, adversaries, and the checks of the
-//! promises. One seed replays a run exactly. `docs/simulator.md` lists what is modelled and what stands in for it.
+//! promises. One seed replays a run exactly. `docs/internals/simulator.md` lists what is real and what is modelled.
 
 pub mod actors;
 pub mod adversaries;

@@ -1,4 +1,4 @@
-//! The consensus state machine of one node. See `docs/protocol.md`.
+//! The consensus state machine of one node. See `docs/protocol/consensus.md`.
 
 mod admission;
 mod batches;

@@ -4,7 +4,7 @@
 //! soon as a quorum agrees on a new one. A quorum of precommits makes the block *certified*. Voters then lock on it, and
 //! the lock votes of three quarters of the weight make it *final*. Without those, a node treats the block as final
 //! twice the gossip bound after it has relayed a certificate, unless another one may conflict. Nodes outside the voter
-//! set follow the certificates and lock quorums that a few voters publish. See `docs/finality.md`.
+//! set follow the certificates and lock quorums that a few voters publish. See `docs/protocol/finality.md`.
 
 mod ancestry;
 mod certificates;

@@ -1,4 +1,4 @@
-//! A checksummed append-only log whose records survive local damage. `docs/storage.md` describes the format.
+//! A checksummed append-only log whose records survive local damage. `docs/internals/storage.md` describes the format.
 //!
 //! A record has a *payload*, which is checksummed and stored twice, and optionally bulk *content*, which is stored once
 //! and which the owner of the log verifies against a hash in the payload. Checksums are keyed by the file's name. A log

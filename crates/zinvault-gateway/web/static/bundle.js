@@ -1,4 +1,4 @@
-/** @file Several files as one filing, which docs/bundles.md calls a bundle. */
+/** @file Several files as one filing, which docs/guide/bundles.md calls a bundle. */
 
 import { formatSize } from "./format.js";
 import { computeStoredSize } from "./private.js";

@@ -1,4 +1,4 @@
-/** @file Private files. The gateway encrypts and decrypts them, as docs/private-files.md describes. */
+/** @file Private files. The gateway encrypts and decrypts them, as docs/guide/private-files.md describes. */
 
 import { ApiError, receiveBody, sendRequest } from "./api.js";
 import { session } from "./session.js";

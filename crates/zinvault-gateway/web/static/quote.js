@@ -7,7 +7,7 @@ import { computeStoredSize, hasPrivatePrefix } from "./private.js";
 import { lacksScope, session } from "./session.js";
 import { computeSha256 } from "./sha256.js";
 
-/** Upper bounds from "What it costs" in docs/catalog.md, in bytes. An entry's metadata is at most a content type. */
+/** Upper bounds from "What it costs" in docs/guide/catalog.md, in bytes. Metadata is at most a content type. */
 const [ENTRY_BYTES, HEAD_BYTES, RECORD_BYTES] = [512, 5000, 330];
 const ENTRIES_PER_CHECKPOINT = 64;
 /** A larger file takes over four seconds to hash, so it is recognized only under its own name. */

@@ -1,6 +1,6 @@
 //! An operator's part in audits: which replicas to check, when a failure deserves a demand, and what to answer.
 //!
-//! `docs/audits.md` gives the timing and the odds.
+//! `docs/protocol/audits.md` gives the timing and the odds.
 
 mod answers;
 mod escalation;

@@ -1,6 +1,6 @@
 //! Orders that stop or resume the serving of a file, and the positions that they exempt from public proofs.
 //!
-//! See `docs/withholding.md`.
+//! See `docs/guide/withholding.md`.
 
 mod confirmation;
 mod custodians;

@@ -1,4 +1,4 @@
-//! An operator's sealed copies of volumes. `docs/storage.md` describes the files.
+//! An operator's sealed copies of volumes. `docs/internals/storage.md` describes the files.
 //!
 //! A copy has several immutable [`StoredVersion`]s at a time, because every signed seal record must stay provable
 //! until finality excludes it. Versions share their sealed bytes on disk and their metadata in memory. A

@@ -1,4 +1,4 @@
-//! Fills a new devnet with an archive, so that it starts aged. Linux only. See `docs/devnet.md`.
+//! Fills a new devnet with an archive, so that it starts aged. Linux only. See `docs/guide/devnet.md`.
 //!
 //! The files, sealed copies, parity shards and receipt proofs are real, and the ledger's rules have placed them. One
 //! made-up block stands for their history. Index entries beyond those files are random, and name no volume.

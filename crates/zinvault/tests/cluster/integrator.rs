@@ -17,7 +17,7 @@ fn run_against_gateway(devnet: &Devnet, command: &mut Command) {
 #[test]
 #[ignore = "needs curl, jq and openssl; .ci/run installs them and runs it"]
 fn curl_examples_of_the_manual_work() {
-    let manual = include_str!("../../../../docs/gateway.md");
+    let manual = include_str!("../../../../docs/guide/gateway.md");
     let script = manual.split_once("```bash\n").unwrap().1.split_once("```").unwrap().0;
     let (devnet, filing) = (Devnet::start("--operators 4"), generate_content(1, 280_000));
     std::fs::write(devnet.get_path("filing.pdf"), &filing).unwrap();

@@ -222,7 +222,7 @@ fn nginx_configuration_of_the_manual_works() {
     let listeners = [(); 2].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
     let [address, s3_address] = listeners.map(|listener| listener.local_addr().unwrap());
     let directory = devnet.get_path("nginx");
-    let manual = include_str!("../../../../docs/sites.md");
+    let manual = include_str!("../../../../docs/guide/sites.md");
     let servers = (manual.split_once("```nginx\n").unwrap().1.split_once("```").unwrap().0)
         .replace("listen 80;", &format!("listen {address};"))
         .replace("listen 9000;", &format!("listen {s3_address};"))

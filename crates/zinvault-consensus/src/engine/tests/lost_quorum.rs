@@ -106,7 +106,7 @@ fn survivors_with_marks_of_a_conflicting_chain_vote_again_from_the_base() {
     }
 }
 
-/// Configures the survivors' restart as `docs/operator.md` describes, and returns the height of its base.
+/// Configures the survivors' restart as `docs/operations/recovery.md` describes, and returns the height of its base.
 /// Without `uses_precommits`, the base is the highest certified block.
 pub(super) fn configure_restart(network: &mut Network, uses_precommits: bool) -> u64 {
     let running = SURVIVORS.filter(|&index| network.nodes[index].engine.is_some());

@@ -1,4 +1,4 @@
-//! Prints what names cost in time and credits. `docs/performance.md` has the results.
+//! Prints what names cost in time and credits. `docs/reference/performance.md` has the results.
 
 use std::time::{Duration, Instant};
 

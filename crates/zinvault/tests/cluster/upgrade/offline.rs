@@ -78,7 +78,7 @@ fn migrate_and_start_nodes(devnet: &mut Devnet, indices: &[usize], files: &[Path
 
 /// The load leaves uploads recorded, staged on their holders, and only in the gateway's spool.
 #[test]
-#[ignore = "needs a release of version 1 to 3 in ZINVAULT_OLD_BINARY; see docs/upgrading.md"]
+#[ignore = "needs a release of version 1 to 3 in ZINVAULT_OLD_BINARY; see docs/operations/upgrading.md"]
 fn network_that_was_killed_under_load_keeps_every_file_name_receipt_and_balance() {
     let old_binary = get_old_binary();
     let mut devnet = Devnet::start_with_binary(&old_binary, "--operators 5 --observers 2");
@@ -139,7 +139,7 @@ fn network_that_was_killed_under_load_keeps_every_file_name_receipt_and_balance(
 }
 
 #[test]
-#[ignore = "needs the release of version 2 in ZINVAULT_OLD_BINARY; see docs/upgrading.md"]
+#[ignore = "needs the release of version 2 in ZINVAULT_OLD_BINARY; see docs/operations/upgrading.md"]
 fn names_standbys_and_parity_of_version_2_outlast_the_migration_and_three_holders() {
     let options = "--operators 12 --set volume_bytes=400000 --set parity_wait_ms=2000";
     let mut devnet = Devnet::start_with_binary(&get_old_binary(), options);

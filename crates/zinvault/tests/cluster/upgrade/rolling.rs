@@ -22,7 +22,7 @@ const LAGGARD: usize = 9;
 const NEWCOMER: usize = 10;
 
 #[test]
-#[ignore = "needs the previous release in ZINVAULT_OLD_BINARY; see docs/upgrading.md"]
+#[ignore = "needs the previous release in ZINVAULT_OLD_BINARY; see docs/operations/upgrading.md"]
 fn released_network_is_upgraded_one_process_at_a_time_under_load() {
     let old_binary = get_old_binary();
     let mut devnet = Devnet::start_with_binary(&old_binary, "--operators 10 --observers 1");
@@ -88,7 +88,7 @@ fn released_network_is_upgraded_one_process_at_a_time_under_load() {
 
 /// The load leaves uploads recorded, staged on their holders, and only in the gateway's spool.
 #[test]
-#[ignore = "needs the previous release in ZINVAULT_OLD_BINARY; see docs/upgrading.md"]
+#[ignore = "needs the previous release in ZINVAULT_OLD_BINARY; see docs/operations/upgrading.md"]
 fn released_network_that_was_killed_under_load_resumes_with_the_new_binary() {
     let mut devnet = Devnet::start_with_binary(&get_old_binary(), "--operators 4");
     let (initial_balance, load) = (devnet.get_balance(), Load::start(&devnet));
