@@ -138,7 +138,7 @@ After a block that does not apply, such as the first after a restart without a q
 Made-up volumes fail their spot checks, and filling 40,000 by uploads takes hours. The `aged_network` benchmark therefore plans the state by the ledger's rules, seals every copy offline, and puts their roots and one made-up
 block of `Saved` outcomes under a snapshot. For 40,000 small volumes and a billion index entries, it took four minutes on 32 cores, its own build included. Its first shards had a format byte before each deal entry. Only a test that destroyed three holders showed that.
 
-The [figures](../../docs/reference/performance.md#the-main-job-on-an-aged-network) show no cost of age while nothing fails. A node has 370 to 380 MiB there after the repair has begun, against 80 in the young network, and that difference is not explained.
+The [figures](#further-measurements) show no cost of age while nothing fails. A node has 370 to 380 MiB there after the repair has begun, against 80 in the young network, and that difference is not explained.
 The repair of tiny volumes is limited by the ledger's 250 assignments a second and not by sealing. All 90 survivors apply, fetch and attest that on one machine, which had 27 of its 32 cores busy before, so receipts took 13 to 14 s at the median.
 Whether a node with its own cores is slowed is not shown. The attester's pass over all recent repairs at each event was a fifth of the asynchronous threads' time in a small network, and is the first thing to fix.
 One node once logged that its ticket made no valid block, because the ticket's file had no paid deal on record. The cause was not found.
@@ -150,3 +150,36 @@ That run was stopped at 30 of 100 million entries. With 2.5 million in 1,000 vol
 
 **Memory.** A node of version 5 has 808 MiB, of which the state is 660. Generated volumes share their times and escrows, so real ones compress worse. A compression dictionary was therefore not tried: it would mostly gain on generated data.
 The 320 bytes of each `Saved` path and the 300 of the trie for each volume are what is left to remove.
+
+## Further measurements
+
+A generated ledger of 600 operators with 400,000 volumes in parity groups. The real node holds no copies. The restarts had a quiet machine of 32 cores. All else ran on four cores of an
+overloaded one, so those times are noisy.
+
+| Figure | Method | Result | Target |
+| --- | --- | --- | --- |
+| Block of 84 deals, median | `aged` | 3.8 to 4.8 ms | |
+| Median, p99 and slowest block while 60 operators are repaired at 320 MB/s each, in blocks of 250 ms | `aged` | 30, 47 and 73 ms | 30 ms: **missed** |
+| The same in blocks of 140 ms; also with `GLIBC_TUNABLES=glibc.malloc.hugetlb=1` | `aged`, with `ZINVAULT_AGED_BLOCK_MS=140` | 18, 32 and 51 ms; 13, 22 and 45 ms | 30 ms: **missed** |
+| Ledger time until the repair of 60 has ended | `aged` | 868 s | 900 s |
+| Memory of the state; further memory in those repairs | `aged` | 670 MiB; 350 and 470 MiB | |
+| Memory of a node after a restart | `full_store --deals 30000000 --restarts-only` | 808 MiB. A holder adds up to 64 MiB of cache | 800 MiB: **missed** |
+| From SIGKILL to the first look-up | The same with `--protocol-version 4`, six restarts | 5.3 to 6.9 s; fe01e26 takes 8.1 to 11.5 s on the same data | 5 s: **missed** |
+| Snapshot writes a day | Calculated from the delta in `aged` | 18 GB | 20 GB |
+| Audit answers that every node receives a day | `aged`, from one audit of each operator | 9.3 GB | 10 GB |
+| Chunk proof from an idle volume, one sealing round | `old_volume` | 0.22 ms | 1 ms |
+| Repair of one damaged index page | `full_store` | 26 MB, 31 s | |
+| A new node's index of a billion files in volumes of version 5 | Calculated | 8 GB, or 11 minutes at 100 Mbit/s. Verifying and indexing 10 million took 3.7 s in `file_index`. `full_store` got only 84 volumes a second from stand-in holders that lacked CPU, where 330 are needed | 20 GB; 20 minutes: **not shown** |
+
+At 3,000,000 volumes, calculated: 5 GiB of state, a restart of 40 to 50 s, and 2.2 GB/s of sealing for each operator. A machine of 4 GiB holds the state of about 1.5 million volumes through a repair.
+
+`scripts/aged-network-test.sh` ran the main job alternately with a young network of the same keys and independent delays, on one machine of 32 cores without IFMA, with all data in memory. The nodes used 27 to 30 of its cores.
+Each volume is one real file of 2 KB under parity, and the index is [padded](../../docs/guide/devnet.md#an-aged-network). Each figure is one run of about 900 uploads, with no violation. A third aged run timed out without figures, after all its uploads had their receipts.
+
+| p99 | Young | Aged | Target |
+| --- | --- | --- | --- |
+| Without a fault | 2.9, 2.5, 2.8 s | 2.7, 2.5 s | Within 10% |
+| From 5 s before ten operators are killed to 20 s after | 3.2, 3.1, 3.2 s | 4.2, 2.9 s | Within 10%: **missed** once |
+| While their 12,300 volumes are repaired | Not run | 21.5, 18.3 s | Within 10%: **missed** |
+
+That repair saturated the machine, and had not ended 75 s after the kill.

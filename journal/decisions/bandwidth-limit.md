@@ -30,3 +30,14 @@ A standby's rate never slows a volume, so operators below a volume's target rate
 - Reads that other nodes recover for a client still count as repairs.
 - A client's own audit is an HTTP response, and waits like an upload's proof.
 - A limited holder's volume fills slowly and is avoided by senders, but is not closed.
+
+## Further measurements
+
+The rates below are the kernel's counts on one node's sockets, in its busiest five seconds, which may include a burst of a tenth.
+
+| [Limit](../../docs/operations/node.md#limiting-bandwidth) in each direction | Reads for each upload | Sent | Received | p99 |
+| --- | --- | --- | --- | --- |
+| None in effect | 6 | 5.0 MB/s | 8.0 MB/s | 3.7 s |
+| 4 MB/s on that node | 6 | 4.1 MB/s | 4.7 MB/s | 3.7 s |
+| None in effect | 20 | 4.8 MB/s | 7.6 MB/s | 4.0 s |
+| 3 MB/s on all nodes, which allows less than these uploads | 20 | 3.4 MB/s | 3.9 MB/s | 26 s, and 4 volumes closed |

@@ -22,7 +22,7 @@ The files and the public index go out together, and one atomic catalog entry nam
 Each deal could carry a part of the entry, but the replay would have to keep incomplete parts across checkpoints. Or the entry could follow the deals' first
 acknowledgements, but it would then list deals that may be released.
 
-Bundles [take under 10 s](../../docs/reference/performance.md#bundles) while the sealers have CPU to spare, and two or three times that when they have none. A mean of 7.2 s divided as follows:
+Bundles [take under 10 s](#further-measurements) while the sealers have CPU to spare, and two or three times that when they have none. A mean of 7.2 s divided as follows:
 
 | stage | seconds |
 | --- | --- |
@@ -50,3 +50,15 @@ The page hashes a public file with its own BLAKE3, at about 30 MB/s, to find it 
 for 151 small files it is about 2.6 million credits by calculation, where 5.1 million were shown and 1.8 million charged.
 
 **What remains.** A released deal's refund is not reserved again. In a full archive, the rest of a bundle goes as renewals, which have a quota.
+
+## Further measurements
+
+Ten files of 35 MB in all, with four sealing rounds, beside 33 filings a minute for each operator.
+
+| Machine | Ordinary links | Bundles of each run | p50 | Slowest | Filings' p99 |
+| --- | --- | --- | --- | --- | --- |
+| 14 operators on 16 shared cores with IFMA (0d0fac07) | Independent | 20, 11 | 7.2, 6.8 s | **8.7, 7.9 s** | 2.9, 2.8 s |
+| The same | Sphere | 14 | 8.1 s | 9.1 s | 3.5 s |
+| The same, while other programs saturated the machine | Independent | 20 | 18.9 s | 28.9 s: **missed** | 25 s |
+| 24 operators on 32 cores without IFMA, 24 bundles a minute, 22 to 29 cores busy (ce06cffb) | Independent | 13, 17, 22 | 8.5, 11.0, 13.4 s | 10.1, 15.3, 19.3 s: **missed** | 4.5, 30, 29 s |
+| The same | Sphere | 20, 21, 29 | 12.7, 14.6, 20.3 s | 23.9, 23.4, 29.2 s: **missed** | 40, 52, 38 s |

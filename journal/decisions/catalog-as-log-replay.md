@@ -216,3 +216,25 @@ The B-tree has 1,170 lines, records and queries 1,400, readers of earlier releas
 - After a crash, each resumed upload reads all entries since its acceptance, so the cost is quadratic in the spool: about 15 s of CPU time for 15,000 (estimated).
 - Not modelled: a checkpoint of several runs (an expired run is a gap, and a merge may drop only an expired prefix, which raises the horizon), listings as files of their own,
   the deferred list, the import, key rotation, charges, and the choice of `NAME~2`. Histories have at most four writes, and states are compared by 64-bit hashes.
+
+## Further measurements
+
+`cargo test -p zinvault --test cluster names::measurements -- --ignored --nocapture` measures the first three rows on five operators: one run of a2bfc6f6, in the test profile on a loaded machine.
+The others are from three runs on a quiet machine with 14 operators, ordinary links and one sealing round, with `zinvault bench --phases 600:20 --migration-phases 40000:20 --mean-size 2000 --migration-mean-size 2000`.
+
+| figure | measured | target |
+| --- | --- | --- |
+| From an S3 200 until a polling reader of another gateway has the new content | at most 114 ms | 2 s |
+| What S3 names add to the price of 135 documents of 32 KB, filed one at a time | 1.89% | 3% |
+| Checkpoints for each of those uploads | 0.015 | 0.04 |
+| Median wait of one account's 40,000 named files a minute; of unnamed files beside them | 1.87, 1.61, 1.61 s; 1.81, 1.60, 1.74 s | within 10% |
+| Their p99 | 3.23, 2.34, 2.48 s; 2.35, 2.27, 2.45 s | |
+
+`cargo bench -p zinvault-catalog --bench catalog -- 10000 1000000` adds 100 files 200 times, each time with an empty
+cache, and with the stored files in memory instead of on a network. The large catalog is in the middle of its
+merges. Each figure is the worst of three runs of a2bfc6f6.
+
+| entries | credits: median, mean, maximum | time: median, maximum | peak heap | read: median | page of 1,000: median, maximum |
+| --- | --- | --- | --- | --- | --- |
+| 10,000 | 50,000; 148,000; 2.2 million | 8; 63 ms | 11 MB | 5 MB | 1.1; 2.6 ms |
+| 1 million | 50,000; 363,000; 2.2 million | 16; 83 ms | 12 MB | 31 MB | 3.7; 5.1 ms |

@@ -53,7 +53,7 @@ path has changed since". A refusal first asks nodes whether a change of the acco
 
 ## Results
 
-[Performance](../../docs/reference/performance.md#catalog) has the measured times and prices. With the store in memory, names add 2.05% over 1,024
+[A later entry](catalog-as-log-replay.md#further-measurements) has the measured times and prices. With the store in memory, names add 2.05% over 1,024
 documents, which includes the first merge. Each further tier of merges, at eight times as many documents, adds about 0.9
 points (calculated), so an account passes 3% somewhere after 4,096 documents.
 

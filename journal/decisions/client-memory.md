@@ -46,3 +46,17 @@ change took 10.7 s on disk and 4.0 s on tmpfs, which bounds what fewer syncs can
 not tried: it also waits for other programs' writes.
 
 `put --dry-run` of 100,000 files took 10 s, with 6 s of CPU time, so it was left as it is.
+
+## Further measurements
+
+200,000 files of 2 KiB, in one run on version 4 (commit f43870c), with all data in a tmpfs.
+
+| step | time | peak memory; the target is 256 MiB |
+| --- | --- | --- |
+| `put --dry-run` | 17 s | 99 MiB |
+| `put`, killed when 60% is paid and 101,573 receipts are saved | 37 s | 255 MiB |
+| `put` again, to the end | 112 s | 343 MiB, a **miss** |
+| `put` with nothing left to do, which reads every file back | 153 s | 211 MiB |
+
+Memory follows the pending files, which `put` limits to 24,000, and the catalog entries of up to two commits. The killed and the
+resumed `put` paid exactly the quote for the files, and 17,774 credits more for the catalog, which is 0.0007% of the total.

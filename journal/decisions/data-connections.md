@@ -156,3 +156,27 @@ The trial did not change the clients.
   messages on TCP. It needs a better congestion controller, and a packet-level delay in the devnet.
 - The targets under loss, 1.3 times the figure without, are missed: the p99 of whole nodes is about twice the warm figure.
 - Observers, fe01e26 nodes, gossip and direct messages still have Yamux's windows, and among those one busy stream can still keep the allowance.
+
+## Further measurements
+
+One link between two hosts, with a round trip of 150 ms, an MTU of 1,500 and BBR. Each transfer starts on a new connection, and each cell has two runs.
+The command is `cargo bench -p zinvault-net --bench transport -- link --server ADDRESS`, against `serve` on the other host.
+
+| Case | fe01e26 | Now | fe01e26, 0.5% loss | Now, 0.5% loss |
+| --- | --- | --- | --- | --- |
+| 280 KB, 25 a second: p99 | 0.97, 1.07 s | 1.08, 1.06 s | 2.11, 1.61 s | 1.41, 1.36 s |
+| 35 MB | 3.3, 3.4 s | 2.1, 2.1 s | 5.8, 6.6 s | 2.6, 2.8 s |
+| 200 MB | 12.4, 12.9 s | 4.3, 4.2 s | 23.4, 23.2 s | 4.8, 5.7 s |
+| Round trip of a small message beside those 280 KB: p99 | 0.54, 0.62 s | 0.17, 0.19 s | 0.91, 0.69 s | 0.34, 0.39 s |
+
+The first row predates the padding of new connections, which halved it between two network namespaces (0.96 to 0.46 s; 1.36 to 0.82 s with loss).
+With CUBIC and that loss, the requests of 280 KB timed out after 60 s.
+
+Whole nodes on such links: seven operators and a gateway on a host of 8 cores each, with one sealing round, on commit c664a438. Each figure is one upload through
+the gateway, or 18 s of `zinvault bench --mean-size 280000 --rate 2000`. The hosts' tunnels carry about 90 MB/s, and the entry holder moves each byte three times ([journal](parallel-uploads.md)).
+
+| Seconds to the receipt | No loss | Target | 0.5% loss | Target: 1.3 times |
+| --- | --- | --- | --- | --- |
+| 35 MB | 6.3, 5.7 | 5: **missed** | 6.0, 5.6 | 1.0 |
+| 200 MB | 8.7, 9.7 | 8: **missed** | 14.6 | 1.6: **missed** |
+| 280 KB: p50, p99 | 2.3, 3.65 | | 2.7, 4.76 | 1.30 |

@@ -34,7 +34,7 @@ the copies, and thus of the weight, until their disks are full. The rule therefo
 
 ## What liars gain
 
-Four lies, against 1, 2, 5 and 25 honest sites, each with three strategies: no copies, and no whole volumes beyond the noise. The [figures](../../docs/reference/performance.md#placement) have the means.
+Four lies, against 1, 2, 5 and 25 honest sites, each with three strategies: no copies, and no whole volumes beyond the noise. The [figures](#further-measurements) have the means.
 A coalition that declares its one site truthfully has no whole volume. Two effects remain:
 
 - A coalition that joins one site and stalls every mixed volume is seldom drawn beside that site's honest operators, so the others bear more of the stalls' charges. The worst honest share was 0.77. The coalition got no copies.
@@ -60,3 +60,24 @@ Version 5 counts only the triples of the two holders that stay, waits for an ope
 | Real processes, 1,200 volumes, once each: the most with neither parity nor a standby | 462, the last for 40 s | 0 |
 
 The three changes were not measured one by one. Both real repairs ended between 25 and 33 s after the kill.
+
+## Further measurements
+
+| Case | Method | Version 5 | fe01e26 |
+| --- | --- | --- | --- |
+| 4 of 14 operators have one owner: of 1,500 files, those with two or three of its copies | Measured once | 0. The 7 such volumes of fe01e26 moved within 9 s of the upgrade | 284 |
+| One of 7 operators is killed: of 1,200 volumes, the most with neither parity nor a standby | Measured once, dev profile | 0 | 462 |
+| A site with 120 of 600 operators is destroyed: of 40,000 volumes, those that lose all holders | Simulated: `cargo test -p zinvault-ledger --test protection of_40_000 -- --ignored` | 0 | 312, of which parity cannot decode 6 |
+| A site with 20 of 100 operators is destroyed under load: lost files; time until all have three copies | Simulated once: `site-failure --nodes 100 --operators 100 --uploads-per-minute 300 --max-delay-ms 200 --blocks 24` | 0; 21 minutes. The 15 minutes hold only for a tenth: these 4.8 TB take 80 survivors 20 minutes at 48 MiB/s | |
+
+A quarter of 600 operators lies about its owners and sites for a simulated month: `cargo test -p zinvault-ledger --lib false_declaration -- --ignored --nocapture`.
+The table has the best of four lies against 1, 2, 5 and 25 honest sites. The volumes are means of eight networks, with a standard error of 0.03 to 0.04 points.
+
+| The coalition | Its part of the copies; version 4 | The volumes that only it holds; version 4 |
+| --- | --- | --- |
+| Only lies | 25.02%; 25.02% | 1.56%; 1.50% |
+| Also fills the volumes with the fewest members, so that clients use its own | 44.4%; 44.2% | 3.07%; 3.05% |
+| Also stalls every volume that it shares | as in the next column | 3.52%; 3.46% |
+
+While it stalls, honest operators in other sites than its own bear more of the [charges](../../docs/protocol/ledger.md): the worst got 0.77 of its share by capacity, against 1.07 in version 4. Its part of the standbys of the
+remaining volumes rose from 25% to at most 36%.

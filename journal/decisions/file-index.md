@@ -78,3 +78,30 @@ incomplete. For such volumes only, two operators' indexes must agree.
   only holder left. So a read that misses the index also searches the holder's unindexed deals.
 - If all three holders are cut off just before a `Saved` outcome and return through a snapshot, none has the receipt's
   proof, though the client has paid. They now recover it from other operators' retained blocks.
+
+## Further measurements
+
+```sh
+cargo bench -p zinvault --bench full_store -- --deals 100000000 --volumes 40000
+```
+
+This fills a node's data directory with generated deals and the ledger of 600 operators, starts the real program on it,
+and checks every answer. The node holds no replicas and gets no new blocks. Before each uncached measurement, its files
+are dropped from the guest's page cache. Each column is one measured run of protocol version 1 on an 8-core virtual machine.
+
+| deals, in 40,000 volumes | 10 million | 100 million | target |
+| --- | --- | --- | --- |
+| peak memory | 179 MiB | 178 MiB | the same |
+| cached HTTP look-up p99, hit / miss | 0.7 / 0.7 ms | 1.2 / 0.8 ms | 5 ms |
+| uncached HTTP look-up p99, hit / miss | 0.8 / 1.0 ms | 1.1 / 1.3 ms | 5 ms |
+| SIGKILL to the first HTTP response, uncached | 2.2 s | 2.1 s | |
+| SIGKILL to the first look-up, uncached | 4.1 s | 4.1 s | 10 s |
+
+Memory follows the volumes, at 1.7 KB each in that version, and not the deals. A restarted node answers look-ups once it is
+[synced](../../docs/protocol/consensus.md#catching-up), here with stand-in voters over 200 ms links.
+
+These restarts replay 63 blocks of the average load. With `--uploads-per-minute 20000`, on an overloaded machine, the
+first response took 6.3 s and memory reached 327 MiB. Beside other work, the look-up p99 was 5 to 16 ms.
+
+The index takes 16.1 bytes a deal. A look-up reads 1.2 pages at 10 million deals and 2.3 at 100 million
+(`cargo bench -p zinvault-store --bench file_index -- DEAL_COUNT`).

@@ -27,3 +27,15 @@ soon carries a long response. Short reads now use a second pool, whose buffers a
 - A holder that accepts connections and never answers costs a timeout for each of its files. With one frozen, about 128 of its files were checked a second.
 - A report is not signed. The holders' proofs are not kept, so a third party must repeat the audit.
 - One PREMIS report was validated by hand against the 3.0 schema. The schema is not in the repository, and the tests check only the structure.
+
+## Further measurements
+
+`scripts/measure-client.sh fixity 10000` measures `audit DIRECTORY --full --report FILE`, which reads three copies. These are runs of the release build, with the client and the network on four loaded cores.
+The targets are 500 small files a second and 256 MiB.
+
+| files | network | time | peak memory |
+| --- | --- | --- | --- |
+| 20,000 of 2 KiB | five operators, links of 0 to 200 ms | 14.8 s: 1,350 a second | 96 MiB |
+| 12,000 small ones, 6% of them of 600 KB | the same | 13.3 to 13.9 s | 136 to 154 MiB |
+| 1,000 of 280 KB | four operators, no link delay, before the second connection pool | 4.1 s | 220 MiB |
+| 1 GiB in all | the same | 2.8 s | 117 MiB |

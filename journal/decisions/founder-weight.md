@@ -43,3 +43,14 @@ as failing, like a suspended founder.
 The same sweep then had no halt, but the coalition still reached 37.0% in its worst seed.
 
 `coalition_of_two_in_seven_stays_under_a_third_while_two_others_are_partitioned` shows what remains, and is expected to fail.
+
+## Calculated margins
+
+An attacker's share a becomes a / (1 - c) once a share c of the weight has been cut off and replaced.
+
+| one partition | the attacker stays under a third if it starts below |
+| --- | --- |
+| ends before the audit deadline (200 s), or leaves no side a quorum | a third |
+| lasts under a day, and weight is mostly that of 45 or more founders | a third if under 26% is cut off, otherwise 30% |
+| the same with 31 founders | a third if at most 7 are cut off, otherwise 9 of the 31 |
+| any other | 2/9 (22.2%) |

@@ -37,3 +37,19 @@ The first guess was that the k blocks hide the request for the deal's proof. On 
 proof is requested beside it, from two nodes. The gain has not been isolated: 20 nodes finalize too fast to show it.
 
 Each client still holds three long polls for the tip, with about ten small responses a second.
+
+## Further measurements
+
+`cargo bench -p zinvault --bench receipt_size` measures a receipt with 600 voters, in a volume with the most deals
+(131,072), saved during the upload peak and fetched 100,000 blocks later. The last column is calculated from the
+encodings, with a lock quorum of 450 signers.
+
+| form | bytes in protocol version 1 | from version 2 on |
+| --- | --- | --- |
+| Compact receipt file | 3,289 | 3,300 |
+| The chain proof file that a block's compact receipts share | 125,292 | 78,000 |
+| Standalone receipt file | 128,512 | 81,000 |
+| Body of a gateway response | 128,320 | 81,000 |
+
+Each voter set change that a proof must show adds 72 KB to the chain proof (calculated). None is needed while the
+signers hold over a third of the founders' weight.

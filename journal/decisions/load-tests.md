@@ -64,3 +64,26 @@ so it was not built.
 The first overload run showed no refusals and 420,000 timeouts. On a saturated machine the gateway took about a second to
 accept an upload, so the generator's 1,024 connections offered only a third of the planned rate, and the rest expired
 unsent. With 12,000 connections the generator ran out of file descriptors. 4,000 work.
+
+## Further measurements
+
+Measured on version 3, on 32 cores without AVX-512 IFMA and on disk, in one short run unless a row says otherwise.
+
+| Case | Result | Target |
+| --- | --- | --- |
+| 200,000 uploads of 32 KB offered a minute; 20 operators, one sealing round | 106,000 receipts a minute, p99 21.8 s | All, at 20 s: **missed** |
+| Total CPU for each unit of sealing CPU; 280 KB, four rounds, 2,500 a minute | 1.25 | 1.5 |
+| Verified read of 280 KB during 10,000 uploads a minute | p50 6 ms, p99 66 ms | 25 ms: **missed** |
+| Four times the sealing capacity; ten operators that declare eight times their real rate (simulated, version 4) | No deal is released, and the last receipt takes 223 s | 90% of the capacity: not measured |
+| `put` and the gateway over 1, 10 and 100 Mbit/s with 50 ms of delay ([method](flow-control.md)) | 96% to 100% of the link; at most 1.04 bytes sent for each byte saved (34ce80a, all 18 cases) | 85%; 1.1 |
+
+These single runs are of version 1. They had one sealing round, and 10 s blocks except for the reads.
+
+| Case | Result |
+| --- | --- |
+| Highest rate with a p99 under 100 s: 20 operators on 32 cores with AVX-512 IFMA, mostly on a memory file system | 344,000 uploads a minute |
+| 200,000 offered a minute without AVX-512, on disk (three runs) | 111,000 to 128,000 saved a minute; p99 176 to 190 s, where `baseline` had 154 to 170 s |
+| 30 minutes at 20,000 a minute, with 2 of 20 operators killed | p99 114 s; slowest upload 359 s |
+| Power loss of 40 operators under that load | Ready in 7 s. All 11,857 receipts held, and the other 25,090 accepted uploads got theirs |
+| Joining a chain of 100,000 blocks (`cargo bench -p zinvault --bench scale`) | 22 s |
+| `large-file 1024`: 1 GiB, on 8 cores | Verified read at 1,280 MB/s; no process above 80 MiB |

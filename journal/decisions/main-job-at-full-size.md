@@ -9,7 +9,7 @@ look-ups and certificates grows with the number of voters, and 100 operators at 
 ## Method
 
 600 operators and 400 observers ran on 125 virtual hosts of 8 cores, and 60 gateways with their own accounts on 20 hosts of 4 cores.
-[Performance](../../docs/reference/performance.md#1000-nodes) has the commands. A load has 15 s at 2,000 uploads a minute and then the peak, and a table starts 5 s into the peak.
+[Performance](../../docs/reference/performance.md#uploads) has the commands. A load has 15 s at 2,000 uploads a minute and then the peak, and a table starts 5 s into the peak.
 Commit 90ee085 is the protocol code of fe01e26 with the new link models, and with clients that already rank nodes by their round trips. Every run had no violation.
 
 Two measurements had to be corrected first:

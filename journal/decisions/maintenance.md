@@ -45,3 +45,14 @@ In the ledger's model, restarting ten operators in turn for 200 s each assigned 
 - The first start of the node ends its window, so a machine that starts the node at each reboot needs a new one.
 - An absent operator stays a witness and keeps its weight, so its blocks wait like those of any silent one.
 - A substitute gets spot checks and demands, but no scheduled audit.
+
+## Further measurements
+
+Each row is one run of about commit 37d30f20, in the optimized test profile on a busy machine. The peak's 280 KB and the sphere were not run.
+
+| Every node is restarted in turn | Uploads a minute | p99 | Slowest | Repairs; standby changes |
+| --- | --- | --- | --- | --- |
+| In [maintenance](../../docs/operations/node.md#maintenance), down for 2 s | 20,000 of 12 KB | 3.4 s | 4.2 s | 0; 0 |
+| In maintenance, down for 5 s | 1,200 of 32 KB | 3.4 s | 4.4 s | 0; 0 |
+| With SIGTERM alone, down for 5 s | The same | 4.6 s | 5.0 s | 0; 42 |
+| In maintenance, down for 18 s of the dev profile, which are 180 s in production; 7 operators without link delays | 600 of 32 KB | 1.9 s | 2.4 s | 0; 0 |

@@ -72,3 +72,22 @@ a request for admission (calculated). A sender now spreads what exceeds 1 MiB/s,
 
 [Built later](small-files.md). At 30,000 files of 8 KB a minute, an upload cost the gateway 0.9 ms. Its profile was flat: 15% task switches, 12% allocation, and no other entry above 2%. Only a gateway with
 hundreds of files a second for one volume could form groups without waiting.
+
+## Further measurements
+
+Measured once each on commit c664a438, on ordinary independent links. Unless a row says otherwise, 48 operators with two sealing rounds ran on 16 hosts of 8 cores with IFMA, and three gateways for 200 accounts on three more.
+
+| Case | Result | Target |
+| --- | --- | --- |
+| On 1,000 nodes (3806dabb): the peak beside 40,000 named files of 280 KB a minute, for 57 s; the hosts were 69% busy | Filings' p50 4.6 s and p99 12.7 s, at 54 of the 60 gateways. The migration's own samples were lost | 5 s at its full rate: **missed** |
+| The peak beside 40,000 named files of 280 KB a minute, for 36 s; the hosts were 68% busy | The migration got 181 of 187 MB/s. Filings' p99 6.0 s; 4.2 s for the migrating account's own, and for all but the busiest account, which that commit took for a migration | 5 s at its full rate: **missed** |
+| Scans of 72 MB through one gateway, 300 MB/s offered | 293 MB/s; 220 MB/s from the first byte to the last receipt | 200 MB/s |
+| 160,000 files of 32 KB a minute | p99 4.3 s | 6 s on 1,000 nodes: not run at that size |
+| One file of 1 GiB by HTTP; S3. Five operators on a host of 4 cores each, four rounds. `put` was not timed | 39; 38 MB/s, where the slowest holder seals 82 MB/s | 70% of that: **missed** |
+| Over twice the sealing capacity for a minute; ten operators and the gateway on one host of 8 cores, four rounds, three runs (d2e8b22e) | Light accounts' p99 6.0, 9.1 and 9.5 s, against 2.4 to 4.0 s for the slowest upload before. They had 11% to 18% of their uploads refused. Normal again within 6 s | Twice the normal: **missed**; 15 s |
+| Four to five times; seven operators on four cores of a saturated machine (b97d3c36); the same on the sphere | Light accounts' p99 7.7; 13.9 s, with 31%; 48% refused | **Missed** |
+| About 15 times the capacity; ten operators on a host of 2 cores each, eight rounds, no IFMA | Light accounts' p99 7.9 s, with 77% refused. The hosts were idle for 21% of the time | 90% useful: **missed** |
+| Anonymous memory of seven nodes after a burst; 90 s later; 150 s later (d2e8b22e) | 65 to 84; 49 to 74; 33 to 50 MiB. A gateway keeps its cache | |
+
+The highest rates were limited by the test's hosts. One gateway saved 174,000 files of 8 KB a minute with a p99 of 3.3 s, at under 1 ms of CPU each.
+Two others fell behind at 87,000 and 135,000, on hosts that lost 52% and 38% of their time to other tenants and also ran the generator. In bytes, nothing broke at 293 MB/s, where the operators' cores could seal about 1 GB/s (calculated).

@@ -13,3 +13,23 @@ Found by a model's comparison of the promises with the manual.
   that confirm the last receipts. A new deal also needs a block before it gives a ticket. A fix needs another source of blocks, which would be tied to no file at all.
 
 Nothing was built. `paid_random_bytes_give_no_tickets` in `zinvault-ledger` is expected to fail. The `junk-mining` scenario bounds the gain.
+
+## Calculated costs
+
+These costs of a third of the weight are calculated for
+600 founders with 120 TB of copies, 35 TB of founder weight and 300 TB of capacity, and no honest uploads meanwhile.
+
+| Cost | Amount |
+| --- | --- |
+| Storage | With a third of the capacity, an attacker gets a third of the new copies and only approaches a third of the weight. With half, it gets there after 310 TB of new copies, of which it must seal and keep 155 TB |
+| Bond | 300 TB of capacity: 28 trillion credits, the price of 28 TB of files |
+| Fees | 103 TB of files: 103 trillion credits, about half of which goes to honest operators |
+| Time | Capacity grows by at most 0.02% an epoch, so doubling it takes 9.6 days, in public view |
+
+Honest uploads lower the fees, since the attacker's capacity is assigned its share of them. At 2,000 files of 280 KB a
+minute they supply those 103 TB in 128 days. On a network without files, 23 TB suffice.
+
+The table assumes that all open volumes fill. An attacker that supplies nearly all uploads can choose to leave some
+operators' volumes empty, which the ledger cannot tell from their refusing uploads. The median limits those to half of
+the capacity, so the attacker's share of the new copies is at most about twice its share of the capacity. The
+[simulated](../../docs/internals/simulator.md#results) attackers get far less.

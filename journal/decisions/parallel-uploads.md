@@ -37,7 +37,7 @@ The several connections were not measured by themselves. One could not have sent
 a catalog commit. Through a proxy of 40 Mbit/s that reset all connections every 4 s, `put` of 60 MB fell back to one connection, and sent 1.13 bytes for each.
 
 With the pace of version 5 (c664a438), on such hosts again, the `transfer` stage took 3.4 to 3.8 s for 35 MB, with or without loss, and 5.5 and 6.9 s for 200 MB, or 11.4 s with loss.
-The later stages took 2.0 to 2.2 s. [The manual](../../docs/reference/performance.md#real-packets) has the totals.
+The later stages took 2.0 to 2.2 s. [The manual](../../docs/reference/performance.md#migrations) has the totals.
 
 One file of 1 GiB took 27.5 s by HTTP, on emulated links, with five operators of 4 cores and four rounds: 5.5 s for the spool, 13.7 s for the transfer, 6.5 s more for the sealing, and 1.8 s for the blocks.
 The slowest holder needs 13 s to seal it, and about 16 s of all its cores with the transfer. On holders of 2 cores without IFMA it had no receipt after 120 s, and was about 95% sealed after 140 s.

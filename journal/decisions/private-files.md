@@ -49,4 +49,18 @@ The first version of `put` compared only catalog paths. A review found that `put
 - Equal ids let every token that may upload test a guess. A secret for each token would prevent that, but end deduplication within the account.
 - HTTP and S3 let a public upload replace a private name, as S3 does. A check would put a catalog read before every named upload.
 
-[Performance](../../docs/reference/performance.md#private-files) has the timings.
+[The last section](#further-measurements) has the timings.
+
+## Further measurements
+
+`scripts/measure-client.sh private 1024` makes these requests. The figures are single runs of the release build with four operators and no link delay, in a tmpfs on a loaded machine, so CPU times are the more reliable.
+The small files had four cores. Each upload of 1 GiB had a new network on 16 cores. Each cell has the public figure and then the private one, in seconds.
+
+| request | 100 files of 280 KB | 1 GiB | CPU time of the client or gateway for 1 GiB |
+| --- | --- | --- | --- |
+| `put` | 3.59; 3.75 | 9.6; 11.8, and under more load 12.8; 16.5 | 2.5; 5.6 |
+| `restore` | 0.17; 0.18 | 1.2; 1.2, and under more load 1.7; 2.1 | 2.1; 2.2 |
+| `POST` | 3.71; 3.81 | 11.0; 11.8 | 4.5; 7.2 |
+| `GET` | 0.14; 0.08 | 1.2; 1.2 | 2.2; 2.4 |
+| `PutObject` | 3.50; 3.70 | 12.3; 13.4 | 6.8; 9.8 |
+| `GetObject` | 0.11; 0.13 | 1.3; 1.4 | 2.4; 2.7 |

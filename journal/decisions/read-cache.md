@@ -91,3 +91,21 @@ nginx uses `sendfile`, and allocates almost nothing. Another allocator would cha
 
 That profile is from four cores. On 16 a hit takes 57 to 88 µs, and the gateway reaches 37% to 56% of nginx. Each request takes the mutex of the HTTP server's
 connection table about seven times, and two shared semaphores or locks here. Contention for those is the likely cause, but was not profiled.
+
+## Further measurements
+
+The network, the server and the generator share 16 cores of a quiet machine, and every byte is compared. The commits ran alternately, three times each, with
+new files and new independent delays. The loads use 256 connections. The S3 rows are `s3` on commit dc0ddb3, with seven operators and no delay.
+
+| Each run | fe01e26 | 54bb0f8 | Peer | Target |
+| --- | --- | --- | --- | --- |
+| One file of 32 KB, thousand reads a second | 1.5, 0.6, 0.8 | 115, 149, 138 | nginx: 254, 266, 266 | 25; half of nginx: **missed** once |
+| Zipf over 10,000 such files | 1.2, 0.6, 0.7 | 98, 91, 108 | nginx: 261, 241, 255 | 25; half of nginx: **missed** |
+| S3, Zipf over 10,000 objects of 8 KB | 9.5, 8.9, 9.4 | 80, 65, 69 | SeaweedFS, one copy: 27, 27, 25 | Ahead of SeaweedFS |
+| The same, bypassing the cache | 9.3, 9.4, 9.4 | 30, 26, 26 | | |
+| `restore` of 10,000 files of 32 KB to tmpfs, files a second | 138, 124, 515 | 2,149, 1,715, 2,202 | | 2,500: **missed** |
+| The same to a disk | | 2,057, 1,868, 1,870 | | 2,500: **missed** |
+| `get` of 1 GiB to a disk, MB/s | | 561, 336, 535 | | 300 |
+| The same through the gateway, bypassing the cache | | 753, 515, 854 | | 300 |
+
+The emulated delay has no TCP slow start or loss, so the last rows are upper bounds for real distant links. Holders decode one sealing round here, and four by default.

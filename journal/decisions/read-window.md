@@ -70,3 +70,25 @@ In the last runs, 1.5 s passed before the first file, 0.8 s while the window ope
 - A small file is one request on its own connection. A request for many would save most of the CPU and the handshakes.
 - A first read from a holder without an open connection takes a handshake too, and so does the next holder after a silent one.
 - Segments that are in flight are not withdrawn. If a link becomes a hundred times slower during a large read, they can reach their timeout, and the read fails.
+
+## Further measurements
+
+`latency` ran on 30 operators on four busy cores, once for each column. Its files share one volume, so most reads find an open connection; a new one adds a
+round trip. Each limit, in parentheses, is the measured round trips to the nearest node and holder, or to the two nearest holders.
+
+| p50, p99 in ms | fe01e26 | Its nodes with the gateway of 6abbe38 | 6abbe38 | 6abbe38 on a sphere |
+| --- | --- | --- | --- | --- |
+| First read of 32 KB | 320, 1,175 (75) | 77, 192 (75) | 106, 119 (102) | 198, 248 (195) |
+| Repeated read | 331, 883 | 40, 53 | 0.06, 0.3 | 0.05, 0.8 |
+| `304` | 357, 873 | 40, 41 | 0.05, 0.6 | 0.04, 1.4 |
+| The nearest holder is paused | 377, 1,270 (152) | 205, 223 (151) | 329, 538 (232) | 572, 1,007 (393) |
+
+On a limited downlink (`bench-reads` with `--downlink-mbit`, commit fead63c), all received bytes count, receipts and the chain included.
+
+| Command | Mbit/s | Bytes received for each byte; the target is 1.05 | Share of the link |
+| --- | --- | --- | --- |
+| `get` of 5 MB | 1 | 1.052, 1.053, 1.069: **missed** | 93% to 94% |
+| `restore` of 600 files of 8 KB | 1 | 1.44: **missed** | 67% |
+| `restore` of 12 files of 1 MB | 2 | 1.014, 1.015, 1.018 | 95% |
+| `restore` of 150 files of 280 KB | 10 | 1.018 three times | 92% to 93% |
+| `restore` of 200 files of 1 MB; `get` of 200 MB | 50 | 1.007; 1.004 | 94%; 98% |

@@ -84,3 +84,26 @@ The second strategy does better than before in one seed, probably because versio
   It ran twice beside the unchanged binary, with 3 of 12 real operators pausing for a fifth of 50 s (the measured build remembered a pause for 60 s, not 30 s). It closed 5 volumes instead of 9, but the p99 was 4.6 and 5.2 s instead of 3.6 and 3.9 s.
   Closing those volumes is what takes such an operator off the uploads' path, so the patch was rejected.
 - **A released upload starts again**, so it takes its time so far, about 1.2 s, and a whole second attempt.
+
+## Further measurements
+
+100 operators ran on 8 hosts with 8 cores and IFMA, which lost 6% to 18% of their time to other tenants, and 10 gateways on one more. The load was 3,333 uploads of 280 KB a minute,
+which is each operator's share of the peak. Links are ordinary and independent unless a row says otherwise.
+
+Each row is one measured run of commit ab2c13e6, or with (1) of the earlier a2bfc6f6, with no violation. It covers the uploads from 10 s before the [fault](../../docs/guide/devnet.md#faults-under-load) to 20 s after its start.
+The repair is that of the last affected volume, of which most are the small founding ones.
+
+| Fault | Active volumes hit | p99 before | p99 | Slowest | Target | Repair |
+| --- | --- | --- | --- | --- | --- | --- |
+| 10% killed (1) | | 2.7 s | 4.3 s | 8.8 s | 5 s; 10 s | Not timed |
+| 10% frozen | 2 of 4 | 3.9 s | **4.0 s** | 5.0 s | 5 s; 10 s | 33 volumes, 301 s |
+| The same (1) | | 3.3 s | 6.2 s | 8.0 s | **Missed** | Not timed |
+| The same on the sphere | 1 of 4 | 4.3 s | 6.4 s | 8.0 s | | Not timed |
+| The same on slow links | 2 of 4 | 19.6 s | 41.7 s | 50.3 s | 35 s: **missed**; 60 s | 33 volumes, 318 s |
+| The same with [witness timeouts that follow the mesh](../../docs/protocol/consensus.md#pace), 30 operators on 4 shared cores, 1,000 files of 140 KB a minute, one sealing round | 2 of 4 | 17.3 s | 31.0 s | 32.4 s | Not shown at 100 operators | Not timed |
+| 20% frozen (1) | 2 of 4 | 4.5 s | 4.8 s | 7.4 s | 10 s; 29 s | 55 volumes, 322 s |
+| 30% frozen, so that finality takes its [conflict wait](../../docs/protocol/finality.md#a-round) | 3 of 4 | 2.8 s | 78 s | 79 s | | 70 of 74 volumes when the run ended at 400 s |
+| The same with [spaced blocks](conflict-wait-spacing.md), on 16 shared cores, with 2,000 files of 16 KB a minute | | | 63 s | 65 s | | Not timed |
+| 5% with a slow disk, link or CPU, over all five minutes (1) | 1 of 4 | 4.1 s | 4.0 s | 7.1 s | 5 s; 15 s | |
+| From 30 s after an even partition of 60 s | | 4.1 s | 5.9 s | 7.7 s | 5 s: **missed**; 10 s | |
+| From 30 s after five minutes at half the needed CPU | | 4.3 s | 4.5 s | 4.9 s | 5 s; 10 s | |

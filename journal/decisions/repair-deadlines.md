@@ -64,3 +64,21 @@ by a minute of silence, so a repair that is no longer needed is now taken back.
 The first version had two vulnerabilities. The producers of three consecutive blocks could omit everybody's answers and
 become the only assignable operators, so the rule now applies only up to a fifth of the weight. And a replacement could
 lower its capacity to get back more than it was charged, so the amount now follows its bond.
+
+## Further measurements
+
+The time from a failure until every volume has three final copies. Measured rows are single runs with small volumes, in
+the dev profile on a shared 8-core machine unless they say otherwise. Simulated operators hold 200 full copies each and seal 48 MiB/s, on
+slow links.
+
+| Case | Method | Time | Deadline |
+| --- | --- | --- | --- |
+| 12 operators; a file's three holders destroyed at its receipt | Measured on version 2 | 34 s; a read from a standby took 0.2 s | 90 s |
+| The same in the production profile, on 32 cores | Measured on version 2 | 285 s | 900 s |
+| Dev profile; a file that only parity covers | Measured on version 2 | 35 s; a read took 2.3 s | 90 s |
+| 7 operators; one dead and one saboteur | Measured on version 2 | 34 s | 90 s |
+| 4 of 13 destroyed under load, two volumes with all their holders; sealing limits the repair | Measured on version 3, on 32 cores: `scripts/repair-test.sh 1800:150 30:600 1536KiB --operators 13 --profile production --set seal_rounds=8 --set volume_bytes=33554432` | 365 s | 900 s |
+| 2 of 20 killed under load, with 4 GiB each under parity, on five hosts | Measured twice on version 5, from a [generated archive](../../docs/guide/devnet.md#an-aged-network), with a `deadline_ms` of 40 s | 88 and 98 s. From the first assignment the survivors reach [60% of their sealing rate](repair-rate.md), which **misses** 70%, and 72% while they have work | 900 s |
+| `mass-failure --nodes 60 --operators 60 --blocks 30 --uploads-per-minute 200 --max-delay-ms 200 --sealing-percent 72` | Simulated once on version 5: each operator's share of 40,000 volumes | 813 s, no file lost. The receipts' p99 was 27 s | 900 s |
+| `mass-failure --nodes 600 --operators 600 --blocks 30 --uploads-per-minute 2000` | Simulated on version 3, three seeds; two more were stopped after 751 and 713 s | 717 to 750 s, no file lost | 900 s |
+| `mass-failure-sabotage`, 20 operators | Simulated on version 4 (f43870c), 100 seeds, without a limit on the sources' uplinks | At most 872 s | 900 s |

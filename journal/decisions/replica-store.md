@@ -49,3 +49,17 @@ that ended inside a group could be signed but not proved, so the commit refuses 
 
 A log that is damaged while its volume is not loaded is cut at the damaged frame, and the later versions are sealed
 again from other holders, although their chunks may be intact. A second copy of the log would avoid that.
+
+## Further measurements
+
+| operation, on one volume of 8,192 files of 32 KiB | result |
+| --- | --- |
+| append and commit, 512 sealed files a block | 37,000 to 44,500 files/s |
+| open the store and load the volume | 10 to 13 ms |
+| one chunk proof, of 2,380 bytes | 100 to 122 µs |
+| verified plaintext read, one round | 900 to 1,250 MB/s |
+| scan for damage | 1,350 to 1,530 MB/s |
+| disk use above the files' size | 1.25% |
+
+Measured five times on version 2 with `cargo bench -p zinvault-store --features test-utils --bench replica` on one core of a 32-core
+AMD EPYC virtual machine.

@@ -72,3 +72,15 @@ and three that store 1,000 objects one after another. 201 passed, 1 skipped itse
 | 3 | It accepts less: a part number listed twice, a body without any length, `aws-chunked` on a plain body |
 | 3 | Another error status than Ceph's |
 | 3 | No request id in errors; metadata in Latin-1; a test that needs an account without other tests' buckets |
+
+## Further measurements
+
+`scripts/measure-client.sh` with `rclone 10000` and `s3-listing 1000000`, on five operators of version 2 without standbys or link delay.
+
+| 10,000 files | `put`, on version 3 | rclone, 4,000 transfers | ratio; the target is 1.5 |
+| --- | --- | --- | --- |
+| 2 KiB, three runs | 8.3, 8.6, 9.3 s | 10.3, 10.7, 11.1 s | 1.20 to 1.25 |
+| 280 KB, one run | 39.2 s | 41.6 s | 1.06 |
+
+A page of 1,000 among a million keys takes 4.3 ms at the median and 14 ms at most, once the gateway has cached that part of
+the catalog. The target is 50 ms.

@@ -7,7 +7,7 @@ Do filings keep a p99 of 5 s beside a migration of 40,000 files a minute? With 4
 
 ## Method
 
-One network of commit 3806dabb on 170 hosts of 8 cores, with independent links of 0 to 200 ms, and the commands of [the manual](../../docs/reference/performance.md#1000-nodes). It took the peak for 55 s, and then the peak and the migration for 57 s.
+One network of commit 3806dabb on 170 hosts of 8 cores, with independent links of 0 to 200 ms, and the commands of [the manual](../../docs/reference/performance.md#uploads). It took the peak for 55 s, and then the peak and the migration for 57 s.
 The *limit* of 1.9 s is counted as in [the first such entry](main-job-at-full-size.md). No upload violated a promise, and after the first load all 1,000 nodes agreed.
 
 | load | commit; hosts; stolen time | p50 | p90 | p99 | slowest | cores a node | blocks apart |

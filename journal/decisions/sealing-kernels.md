@@ -120,3 +120,21 @@ So the guess of a latency limit was wrong. The time follows the instruction coun
 reach twice the peer's ADX assembly. No CPU that runs that assembly normally selects the portable kernel. Against the
 peer's C code, which it uses on other architectures, the portable kernel has 1.8x to 2.2x for encoding and 3.4x to 3.7x for
 decoding on this machine.
+
+## Further measurements
+
+| kernel | needs | encode, MB/s | against the peer | decode, MB/s | against the peer | the same on 1 KiB files |
+| --- | --- | --- | --- | --- | --- | --- |
+| `avx512-ifma` | AVX-512 F, DQ and IFMA | 93 | 8.0x to 11.4x | 5,700 | 4.3x to 4.9x | 3.1x to 3.3x |
+| `avx512` | AVX-512 F | 46 | 3.9x to 5.6x | 4,800 | 3.6x to 4.0x | 2.7x to 2.9x |
+| `avx2` | AVX2 | 22 | 1.8x to 2.8x | 3,100 | 2.1x to 2.6x | 1.7x to 1.9x |
+| `portable` | any CPU | 12 | 1.1x to 1.7x | 1,800 | 1.4x to 1.5x | 1.1x to 1.2x |
+| peer: the `sloth256-189` crate | ADX | 8.3 | | 1,200 | | |
+
+Measured on version 1, in three runs of `cargo bench -p zinvault-seal --bench peer` on one core of an AMD EPYC virtual machine, at one
+round, with key derivation and leaf hashes included. Rates are medians, and ratios vary with the host's load. Files of
+1 KiB encode within 4% of large ones. Four rounds take nearly four times as long, and verifying a chunk proof at four
+rounds takes 10 µs.
+
+The targets are 8x for encoding with IFMA, 1x without it, and 2x for decoding. Decoding misses its target on the portable
+kernel, and with AVX2 on files of 1 KiB.

@@ -68,3 +68,19 @@ AVX2 seals 5 MB/s a core at four rounds, so these 32 cores carry about 6,000 suc
 was 38 s (measured). Operators admit by their declared rate, here four times their share of the machine, until a task has been late. The
 backlog then outlasts the ledger's timeouts: 6 volumes released their deals, 18% more bytes were recorded than sent, and standbys changed
 status 13 times. That repeated work makes the tail. [Admission by measured progress](../bugs/uploads-and-reads/overload-repeats-work.md) addresses it.
+
+## Further measurements
+
+```sh
+cargo bench -p zinvault-node --features test-utils --bench copy_job -- --threads 1,8
+```
+
+| until it is durable | one thread, MB/s | eight threads, MB/s | speedup (target 7x) |
+| --- | --- | --- | --- |
+| an upload of 1 GiB at one round | 76 | 556 | 7.3x |
+| its repair from two holders | 95 | 628 | 6.6x, a miss |
+| an upload with `--seal-rounds 4 --size-mib 256` | 26 | 172 | 6.7x |
+| its repair | 27 | 174 | 6.4x |
+
+Medians of three runs of version 1 on 16 cores of an AMD EPYC virtual machine with IFMA, whose other 16 were busy. Single runs vary by
+up to a third. The kernel alone reaches 7.1x to 7.8x.

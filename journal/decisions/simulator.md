@@ -89,3 +89,51 @@ as a limit.
 Seven test programs ran one after another, and each waited for its longest test: about 700 s on 32 cores. They are now one program, with mimalloc, which saves a tenth of a run's CPU time by its profile.
 That alone made the runs with parallel steps slower, because each step waited in the shared thread pool behind whole seeds of other tests. So each test has a pool of its own for its seeds, and
 repeated runs of one test overlap. The total was not timed on an idle machine. The mass failures are now the longest tests, and their profile is flat.
+
+## Simulated results of earlier versions
+
+These are from several commits of **version 3**. *Ordinary* links have delays of 0 to 200 ms.
+
+| scenario | sample | result |
+| --- | --- | --- |
+| `latency --condition slowing --attacker-weight 0.45` | | Blocks take 0.47 s |
+| `latency --condition overload`, 20 nodes | 1 seed | 6.5% of the heights fork and the p99 is 25 s. From 30 s after the overload it is 7.9 s |
+
+In `dishonest-holders`, 10 of 40 operators cheat for 15 minutes at 4,000 uploads a minute. The last column is the part of the bytes in
+volumes that only the coalition holds, whose limit is 5%. The target for the last five minutes is 25 s.
+
+| `--strategies` | seeds | receipt p99 in the last five minutes | in the whole run | the coalition's bytes |
+| --- | --- | --- | --- | --- |
+| `never-attest` | 2 | 23.2 s | 50.7 s | 0% |
+| `never-acknowledge` | 2 | 10.5 s | 28.9 s | 1.7% |
+| `ignore-uploads` | 1 | 8.3 s | 32.9 s | 1.6% |
+| `drop-uploads` | 1 | 12.5 s | 41.8 s | 1.7% |
+| `drop-most-uploads` | 1 | 17.6 s | | |
+
+These sweeps were last run on **version 2**, without standbys and parity.
+
+| scenario | seeds | result |
+| --- | --- | --- |
+| `double-signing` | 60 | No disagreement |
+| `double-signing --attacker-weight 0.49 --min-delay-ms 2000` | 300 | No disagreement; 93% halt |
+| `weight-shift`, with 10 and with 8 of 31 founders | 6 each | The coalition reaches 37.0% and halts three seeds; it reaches 29.6% and halts none. No disagreement |
+| `dishonest-holders --strategies omit-chunks --attacker-weight 0.33 --nodes 13` | 1,000 | No false receipt. Version 1 fails 18 of 20 |
+| `backdating` | 16 | No receipt is backdated. Version 1 passes too, so only the ledger's tests show the difference |
+| `junk-mining` | | 20% of the weight gets 19.7% of the blocks, and 20.5% in the worst seed. The limit is 22% |
+
+Each attack figure is for one strategy, and is no upper bound. In `old-keys`, the node that has neither its disk nor a
+checkpoint follows the founders' fork, and is not checked.
+
+These were run only on **version 1**. The figures of plain EPoW are from one seed, except for `partition`.
+
+| scenario | figure | version 1 | plain EPoW |
+| --- | --- | --- | --- |
+| `load-swing` | receipt p99; heights reorged | 107 s; 0% | 328 s; 30% |
+| `partition` | seeds with a violation | 0 of 10,000 | 75 of 100 |
+| `junk-mining`; `grinding` | block share of 20% of the weight | 19.4%; 30.3% | 86%; 98% |
+| `small-identities` | share of the copies of 20% of the capacity | 23.0% | |
+| `old-keys` | seeds with a violation | 0 of 500 | |
+
+The baseline has the same links and gossip but no ledger. Every sealed byte is work against one global target, which
+ASERT steers with a half-life of 24 blocks, and nodes follow the chain with the most work. Its junk miner seals at the
+ordinary rate, and its grinder ten times as fast.

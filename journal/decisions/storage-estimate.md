@@ -53,3 +53,19 @@ twice the missing part.
 
 A holder that keeps 90% is below the threshold in about one audit of fifteen (calculated). One that has the plaintext can seal the missing
 part for each audit; that is now all of it instead of 37.5%, which on a GPU costs twice the disk instead of 0.8 times.
+
+## Calculated costs
+
+Sealing one chunk takes under a millisecond, so a holder that can get the plaintext can answer any *sample* without
+keeping the copy. To find the lowest hashes it must seal the whole range, which is all that it claims once a day. That is
+not detected, but it costs more than the disk. The figures are calculated, and the prices are assumptions.
+
+| for one claimed TB | a day | assumed price | cost a day |
+| --- | --- | --- | --- |
+| keeping the copy | 1 TB on disk | $5.50 a TB and year | $0.015 |
+| sealing again on a CPU, four rounds, 25 MB/s a core | 11 core-hours | $0.01 an hour | $0.11 |
+| sealing again on a GPU, four rounds, 1.75 GB/s (from a vendor's projection) | 9.5 minutes | $0.20 an hour | $0.032 |
+| fetching the plaintext from another site | 1 TB | $0.0005 a GB | $0.50 |
+
+A holder that drops under 0.8% of its chunks mostly keeps its pay, as long as another holder serves it the
+plaintext for every sample.

@@ -23,7 +23,7 @@ Calculated for 400,000 closed volumes, except the first and the last row.
 ## Costs
 
 - Nine signers fetch each byte instead of six, with 300 MiB of buffers instead of 200.
-- Decoding reads 24 volumes instead of 16. [Shared decoding](../../docs/protocol/parity.md#shared-decoding) divides that among the same 16 peers. The repair under sabotage was not simulated again at full size.
+- Decoding reads 24 volumes instead of 16. [Shared decoding](../../docs/protocol/parity.md#reads-and-receipts-without-a-holder) divides that among the same 16 peers. The repair under sabotage was not simulated again at full size.
 - One liar among the signers abandons a group. With a quarter lying and before probation excludes them, a group needs 13 attempts instead of 5.6 (calculated).
 
 Below 50 operators a tenth is at most four, who almost never hold three volumes of one group, and nine idle signers are hard to find. Such networks keep 16 + 2.
@@ -35,3 +35,18 @@ Groups of version 4 stay. Regrouping would fetch the whole archive nine times, a
 The benchmarks' archives repeat the holders of their first 40,000 volumes, which would have made ten groups fail together and understated the chance. The figures use 400,000 real draws.
 
 Measured once on 50 real operators in the dev profile: all holders of the three members of one group were destroyed with their disks, and the files had three copies again after 46 s, of 90 allowed.
+
+## Further measurements
+
+The chance that any saved file is lost when operators are destroyed at once, of 600. The simulated rows draw 50,000 failure sets of 60, and 2,000 of 120, against the
+ledger's placement with every volume closed and in a parity group: `cargo test -p zinvault-sim --lib default_shape -- --ignored --nocapture`.
+
+| Destroyed | Volumes | Chance of a loss; mean volumes lost | Version 4 |
+| --- | --- | --- | --- |
+| 60 | 40,000 | none in 50,000 sets | 0.16%; 0.004 |
+| 60 | 400,000 | 0.014%; 0.0005 | 1.7%; 0.04 |
+| 120 | 40,000 | 7%; 0.3 | 58%; 2.4 |
+| 120 | 400,000 | 56%; 3.0 | 100%; 23 |
+
+At peak load, the 1,500 volumes that only [standbys](../../docs/protocol/standbys.md#a-third-standby) cover add 0.12 points to the loss of 60, and groups that version 4 formed keep
+their odds (both calculated). With parity, a client's byte takes 3.38 bytes (simulated; the target is 3.5). With standbys it takes five or six.

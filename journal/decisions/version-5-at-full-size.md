@@ -7,7 +7,7 @@ Blocks come twice as often, and their cost and their crossing time grow with the
 
 ## Method
 
-The commands are in [the manual](../../docs/reference/performance.md#1000-nodes). Each row is one run of 40 to 60 s at the peak, with no violation. Commit bf59a32 is the [earlier work](main-job-at-full-size.md) on version 4.
+The commands are in [the manual](../../docs/reference/performance.md#uploads). Each row is one run of 40 to 60 s at the peak, with no violation. Commit bf59a32 is the [earlier work](main-job-at-full-size.md) on version 4.
 Hosts C were 125 of 8 cores, and hosts D 200. The *limit* of 1.9 s is counted as in that entry.
 
 | links of 0 to 200 ms | commit | hosts; their stolen time | p50 | p99 | slowest | cores a node | blocks apart; forks | batches a second | fresh tickets | seals in the deal's block |
