@@ -12,7 +12,7 @@ A killed and resumed `put` of 200,000 files paid 0.2% over its quote, all for th
 the second `put` before the killed one had released its lock, which would make the second one commit the same names again.
 The script now waits. That run was not repeated, so this cause is a guess.
 
-A tester saw a large `unlisted_deals` while the catalog was being renewed. The renewed files are paid before the commit that lists their
+A model tester saw a large `unlisted_deals` while the catalog was being renewed. The renewed files are paid before the commit that lists their
 charges, as with a running `put`. `catalog_files_that_a_listed_file_outlives_are_announced_renewed_and_charged` shows that no difference remains.
 
 Tests: `charges_of_racing_writers_add_up_to_what_the_account_paid`, `charge_that_was_never_made_is_no_unlisted_deal`.

@@ -8,4 +8,4 @@ Found by a model tester of the operator's tools.
 - **Test.** `rotation_while_the_head_is_unreachable_loses_no_name`.
 - **Cost.** Before version 3, a stolen key cannot be replaced during such an outage.
 
-A tester also suspected that a rotation during an account's first upload loses that name. Its script did not reproduce that: an unsaved entry counts as a location, so the rotation commits and passes the old secret on.
+A model tester also suspected that a rotation during an account's first upload loses that name. Its script did not reproduce that: an unsaved entry counts as a location, so the rotation commits and passes the old secret on.

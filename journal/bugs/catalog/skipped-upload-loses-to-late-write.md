@@ -1,7 +1,7 @@
 # A confirmed repeat of the current content lost to an earlier write
 
 A model tester of the gateway uploaded a path's current content again, after a killed `put` of other content. The upload was
-confirmed without a record, so the resumed change looked newer. The same skip explains a missing version that a tester saw,
+confirmed without a record, so the resumed change looked newer. The same skip explains a missing version that a model tester saw,
 and could drop a write after a stale read. The gateway and `upload_named_file` now write the name again.
 
 The first fix left two skips. A resumed write is now skipped only if the catalog has that write, or its content with a later

@@ -6,5 +6,5 @@ reduced voter set. Their marks knew a restart only by the hash of that set, whic
 The mark now has a hash of the set and the base. A mark with a final block above the new base is still kept. The test is
 `survivors_that_have_voted_on_too_low_a_base_continue_from_a_higher_one`. The fix costs nothing.
 
-The same tester had all operators lose their chain stores and keep their marks, whose votes were for blocks that nobody had any more. The Recovery table now
+The same model tester had all operators lose their chain stores and keep their marks, whose votes were for blocks that nobody had any more. The Recovery table now
 has a row for that, which resets the marks as after [conflicting chains](conflict-recovery-stalls-finality.md).

@@ -6,5 +6,5 @@ was never rewritten. The same pages filled with zeros were healed.
 Only the scan of append logs and the replica store treated EIO as damage. A log without a readable frame was read again as version 1, without that handling.
 That second read, its counterpart for staged uploads, the index and the chain store now treat a bad sector like a failed checksum.
 
-The tests are `index_replaces_an_unreadable_manifest` and `chain_store_treats_unreadable_blocks_as_missing`. The logs were checked with the tester's script only.
+The tests are `index_replaces_an_unreadable_manifest` and `chain_store_treats_unreadable_blocks_as_missing`. The logs were checked with the model tester's script only.
 The cost: a transient EIO also empties the index, which is then refilled.

@@ -7,7 +7,7 @@ A repair first fetches the deal entries, and could verify only the whole list ag
 prefix that a source stores and that one of its receipt proofs names, and seals that.
 
 Test: `copy_that_has_lost_its_last_deals_yields_the_proof_of_the_others` in `zinvault-node` covers the search. The whole repair was
-checked with the tester's script on real processes.
+checked with the model tester's script on real processes.
 
 At first the copies were not recorded, audited or listed in a file's status, because the state has no earlier prefixes. A consistency proof
 would need the lost entries. A salvage record may now carry the prefix's `Saved` outcome, its header and that header's path to a peak of the

@@ -4,7 +4,7 @@ Found by a model tester of the command-line client.
 
 - **Symptom.** A file expired and was stored again. Its history had one deal and `is_complete: true`.
 - **Cause.** Missing terms were inferred from sequence numbers, which start at zero again.
-- **Fix.** Partial: an earlier deal in the account's catalog is an omission. The ledger's state keeps nothing of an expired deal, and the catalog's record usually expires with it. The tester's own case, without a cache, therefore still fails. The receipt directory may have the first receipt, but `history` does not read it.
+- **Fix.** Partial: an earlier deal in the account's catalog is an omission. The ledger's state keeps nothing of an expired deal, and the catalog's record usually expires with it. The model tester's own case, without a cache, therefore still fails. The receipt directory may have the first receipt, but `history` does not read it.
 - **Test.** `history_reports_a_lapsed_deal_that_the_catalog_lists`; `history_reports_a_lapsed_deal_to_another_account` is an expected failure.
 - **Cost.** One query of the catalog.
 

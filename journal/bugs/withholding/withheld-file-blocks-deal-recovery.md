@@ -10,5 +10,5 @@ Receipts use the same look-up. `get` worked, and no data was lost.
 - **Test.** `receipt_that_only_a_shard_holder_can_decode_is_recovered` in `zinvault-client`.
 - **Cost.** A look-up that no holder and none of the four operators answers also reads the volume and its shards from the state, with a timeout of 18 s,
   and asks the shards' holders before it fails. A client that knows that the ledger has no withholding order skips this.
-- **Rerun.** In one run of the tester's probabilistic case, 0 of 32 commands failed, which is too few to prove the fix. The look-up is still slow, probably because operators
+- **Rerun.** In one run of the model tester's probabilistic case, 0 of 32 commands failed, which is too few to prove the fix. The look-up is still slow, probably because operators
   that cannot decode are asked first: 32 commands started in 15 s, against 519 without the order.
