@@ -22,6 +22,7 @@ use crate::inbox::Inbox;
 use crate::link::{DataContext, Link};
 use crate::runtime::PeerRuntime;
 use crate::service::{Command, LinkWaiter, Service};
+use crate::socket::reserve_port;
 use crate::{InboundMessage, InboundRequest, MAX_BODY_LENGTH, NetworkConfig, Protocol, RequestError, Topic};
 
 /// Publications and dials that wait for the service. Further messages are dropped, and further requests wait.
@@ -147,9 +148,8 @@ impl Network {
     ) -> Result<(Self, impl Future<Output = ()> + Send + use<>), StartError> {
         let address = config.listen_address;
         let to_error = |cause| StartError { address, cause };
-        // libp2p listens with SO_REUSEPORT and would share a port in use, so an exclusive bind tests the port first.
-        let listen_address =
-            std::net::TcpListener::bind(address).and_then(|listener| listener.local_addr()).map_err(to_error)?;
+        let port_reservation = reserve_port(address).map_err(to_error)?;
+        let listen_address = port_reservation.local_addr().map_err(to_error)?;
         config.listen_address = listen_address;
         let (local_key, timing) = (keyring.transport_public_key(), Timing::new(config.time_unit));
         let runtime = PeerRuntime::start("peers", 1).map_err(to_error)?;
@@ -179,7 +179,7 @@ impl Network {
         let (commands, command_receiver) = mpsc::channel(COMMAND_QUEUE_LENGTH);
         let service =
             Service::listen(config, keypair.public().to_peer_id(), noise, shared.clone()).map_err(to_error)?;
-        drop(runtime_guard);
+        drop((runtime_guard, port_reservation));
         let service_future = async move {
             runtime.run_task(service.run(command_receiver)).await;
             drop(data_runtime);

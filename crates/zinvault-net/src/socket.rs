@@ -1,6 +1,7 @@
 //! A TCP connection to a peer before its handshake: socket options, traffic counters and the devnet's faults.
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,7 +9,7 @@ use futures::future::Either;
 use futures::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use libp2p::tcp::tokio::TcpStream as FuturesTcpStream;
 use socket2::{SockRef, TcpKeepalive};
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
 
 use crate::counted_stream::CountedStream;
 use crate::faults::exchange_node_indices;
@@ -67,6 +68,19 @@ impl PeerSocket {
     }
 }
 
+/// Binds `address` without listening, and fails if it has a listener. Keep the socket until libp2p listens.
+///
+/// libp2p sets SO_REUSEPORT, so it would share a port in use. While the socket exists, the kernel assigns its port to no
+/// other bind of port 0.
+pub(crate) fn reserve_port(address: SocketAddr) -> io::Result<TcpSocket> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    // BSD permits libp2p's bind only with this option. Set before the bind, it would hide a listener.
+    socket.set_reuseport(true)?;
+    Ok(socket)
+}
+
 /// Keeps a backlog in our queues, which alternate between kinds of traffic, and out of the kernel's FIFO buffer.
 /// Selects BBR where the kernel allows it, since CUBIC takes a random loss for congestion.
 fn tune_sender(socket: &TcpStream) {
@@ -87,4 +101,17 @@ pub(crate) fn detect_stalls(socket: &TcpStream, timeout: Duration) -> io::Result
     // The kernel counts whole seconds.
     let interval = (timeout / 3).max(Duration::from_secs(1));
     socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(interval).with_interval(interval))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Linux draws from about 7,000 ports, so 400 draws without reservations would repeat one with near certainty.
+    #[test]
+    fn reserved_port_is_not_assigned_again() {
+        let sockets = [(); 400].map(|()| reserve_port(([127, 0, 0, 1], 0).into()).unwrap());
+        let addresses = std::collections::BTreeSet::from_iter(sockets.iter().map(|it| it.local_addr().unwrap()));
+        assert_eq!(addresses.len(), sockets.len());
+    }
 }
