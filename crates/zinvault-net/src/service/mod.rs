@@ -172,7 +172,6 @@ impl Service {
                 self.receive_gossip(&propagation_source, message, validation);
             }
             SwarmEvent::Behaviour(BehaviourEvent::Links(link)) => self.add_link(link),
-            SwarmEvent::ConnectionEstablished { connection_id, .. } => self.finish_dial(connection_id, true),
             SwarmEvent::OutgoingConnectionError { connection_id, error, .. } => {
                 self.report_dial_error(&error);
                 self.finish_dial(connection_id, false);
@@ -213,6 +212,8 @@ impl Service {
         if self.shared.address_book.lock().is_operator(&link.peer) {
             self.shared.contact_times.lock().insert(link.peer, std::time::Instant::now());
         }
+        // Finishing the dial at the swarm's earlier `ConnectionEstablished` would allow a second one in between.
+        self.finish_dial(link.connection_id, true);
         self.release_waiters(&link.peer, Some(&link));
         self.shared.links.write().entry(link.peer).or_default().push(link);
     }
