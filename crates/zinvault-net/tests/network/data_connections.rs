@@ -48,6 +48,7 @@ async fn first_requests_to_a_data_peer_need_no_window_update_after_another_proto
     server.network.set_addresses([(client.key, "127.0.0.1:0".into())]);
     server.network.set_data_peers([client.key]);
     wait_until(|| server.network.count_data_connections() == 1).await;
+    wait_for_round_trip(&client, &server).await;
     assert!(client.network.get_round_trip(&server.key).unwrap() >= Duration::from_millis(40));
     try_join_all((0..16).map(|_| client.request_echo(server.key, 4 * MIB))).await.unwrap();
 
@@ -73,12 +74,11 @@ async fn unserved_protocol_is_refused_above_its_window_and_stalls_no_other() {
     let send_unserved = |timeout| client.network.request(server.key, Protocol::Index, vec![0; MIB], timeout);
     // Each request that times out frees its part of the sender's window, but still waits at the server.
     let started_at = Instant::now();
-    while !join_all((0..16).map(|_| send_unserved(Duration::from_millis(100))))
-        .await
-        .contains(&Err(RequestError::Refused))
-    {
+    while server.network.statistics().dropped_inbound_count.load(Ordering::Relaxed) == 0 {
         assert!(started_at.elapsed() < TIMEOUT, "no refusal after {:?}", server.network.statistics());
+        join_all((0..16).map(|_| send_unserved(Duration::from_millis(100)))).await;
     }
+    assert_eq!(send_unserved(TIMEOUT).await, Err(RequestError::Refused));
     assert_eq!(client.request_echo(server.key, MAX_BODY_LENGTH).await, Ok(()));
     let received_count = server.network.statistics().received_request_count.load(Ordering::Relaxed);
     assert!(received_count <= 9, "received_count is {received_count}");

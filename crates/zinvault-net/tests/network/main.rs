@@ -18,6 +18,11 @@ use zinvault_net::{
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 
+thread_local! {
+    /// Tests share their keys, and a node that redials a released port may reach a node of another test.
+    static NETWORK_ID: Hash = Hash(rand::random());
+}
+
 struct TestNode {
     network: Network,
     key: PublicKey,
@@ -26,7 +31,7 @@ struct TestNode {
 
 fn make_config() -> NetworkConfig {
     NetworkConfig {
-        network_id: Hash::ZERO,
+        network_id: NETWORK_ID.with(Hash::clone),
         listen_address: ([127, 0, 0, 1], 0).into(),
         advertise_address: None,
         founder_addresses: vec!["127.0.0.1:0".into()],
@@ -127,6 +132,10 @@ async fn requests_report_each_failure_and_work_again_after_a_restart() {
     assert!(results.iter().all(|result| *result == Err(RequestError::Timeout)));
     assert_eq!(client.request_echo(peer, 1).await, Ok(()));
 
+    // Keeps the kernel from assigning the port to another test during the restart.
+    let port_reservation = tokio::net::TcpSocket::new_v4().unwrap();
+    port_reservation.set_reuseaddr(true).and(port_reservation.set_reuseport(true)).unwrap();
+    port_reservation.bind(listen_address).unwrap();
     let (result, ()) = tokio::join!(send_unserved(TIMEOUT), async { drop(server) });
     assert_eq!(result, Err(RequestError::Disconnected));
     // The dropped server's thread closes its listener in the background.
@@ -256,6 +265,7 @@ async fn assert_banned(server: &TestNode, banned_client: &TestNode, honest_clien
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn gossip_flood_leads_to_a_ban_and_does_not_exclude_other_gossip() {
     let [server, flooding_client, honest_client] = start_server_with_clients().await;
+    wait_for_subscription(&honest_client, &server, Topic::Batches).await;
     let started_at = Instant::now();
     for sequence in (0u64..).take_while(|_| server.get_ban_count() == 0) {
         assert!(started_at.elapsed() < TIMEOUT, "no ban after {:?}", server.network.statistics());
@@ -309,7 +319,7 @@ async fn flood_of_direct_messages_fills_only_the_queue_of_its_sender() {
 #[tokio::test]
 async fn consecutive_gossip_messages_of_the_maximum_length_arrive() {
     let [server, client, _] = start_server_with_clients().await;
-    client.request_echo(server.key, 1).await.unwrap();
+    wait_for_subscription(&client, &server, Topic::Batches).await;
     (0..3).for_each(|byte| client.network.publish(Topic::Batches, vec![byte; MAX_GOSSIP_LENGTH]));
     for _ in 0..3 {
         let message = timeout(TIMEOUT, server.network.next_gossip(Topic::Batches)).await.unwrap();
@@ -380,8 +390,7 @@ async fn silent_connections_of_many_addresses_leave_handshakes_for_operators() {
     let client = start_node(0, make_config());
     let server = start_node(1, NetworkConfig { max_connection_count: 8, ..make_config() });
     // Nothing listens there, so only the client can open the connection.
-    let closed_address = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
-    server.network.set_addresses([(client.key, closed_address.to_string())]);
+    server.network.set_addresses([(client.key, "127.0.0.1:0".into())]);
     let mut connections = Vec::new();
     for host in 2..=200 {
         let socket = tokio::net::TcpSocket::new_v4().unwrap();
@@ -401,7 +410,7 @@ async fn open_gossip_stream(server: &TestNode) -> (libp2p::yamux::Stream, tokio:
 
     let noise = libp2p::noise::Config::new(&libp2p::identity::Keypair::generate_ed25519()).unwrap();
     let mut transport = (libp2p::tcp::tokio::Transport::default().upgrade(Version::V1))
-        .authenticate(noise.with_prologue(Hash::ZERO.0.to_vec()))
+        .authenticate(noise.with_prologue(make_config().network_id.0.to_vec()))
         .multiplex(libp2p::yamux::Config::default());
     let address = format!("/ip4/127.0.0.1/tcp/{}", server.network.listen_address().port()).parse().unwrap();
     let options = DialOpts { role: Endpoint::Dialer, port_use: PortUse::New };
@@ -460,6 +469,14 @@ async fn wait_for_gossip(author: &TestNode, receiver: &TestNode, topic: Topic) {
     .await;
 }
 
+/// Waits until `author` knows that `receiver` subscribes to `topic`, and leaves that topic's inbox empty.
+async fn wait_for_subscription(author: &TestNode, receiver: &TestNode, topic: Topic) {
+    const LAST_PROBE: &[u8] = b"last probe";
+    wait_for_gossip(author, receiver, topic).await;
+    author.network.publish(topic, LAST_PROBE.into());
+    while timeout(TIMEOUT, receiver.network.next_gossip(topic)).await.unwrap().body != LAST_PROBE {}
+}
+
 #[tokio::test]
 async fn gossip_of_an_unknown_topic_leads_to_a_ban() {
     let server = start_node(0, make_config());
@@ -473,7 +490,7 @@ async fn gossip_of_an_unknown_topic_leads_to_a_ban() {
 #[tokio::test]
 async fn peer_that_disconnects_before_the_verdicts_is_banned() {
     let [server, client, _] = start_server_with_clients().await;
-    client.request_echo(server.key, 1).await.unwrap();
+    wait_for_subscription(&client, &server, Topic::Batches).await;
     let (client_key, mut validations) = (client.key, Vec::new());
     for byte in 0..40 {
         client.network.publish(Topic::Batches, vec![byte]);
