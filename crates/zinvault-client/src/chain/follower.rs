@@ -177,8 +177,8 @@ impl LightClient {
         self.status.borrow().clone()
     }
 
-    /// Takes the verified answer to `request` from a near node, which may be ahead of the followed ones. Reads that
-    /// follow a receipt must see its blocks.
+    /// Keeps the status at or above the verified answer to `request`. Reads that follow a receipt must see its blocks,
+    /// although the followed nodes may lag or be replaced by ones that lag.
     pub fn record_burial(&self, request: ChainProofRequest) {
         {
             let (tip_height, final_height) = &mut *self.proven_heights.lock();

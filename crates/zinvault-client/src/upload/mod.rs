@@ -433,6 +433,7 @@ impl Driver<'_> {
             return Err(ClientError::Unavailable(format!("block {} is not confirmed yet", receipt.seal_height())));
         }
         let receipt = receipt.verify(&self.client.proofs).await?;
+        self.client.light_client.record_burial(receipt.get_chain_request());
         if self.has_missed_push {
             self.client.subscriber.near_nodes.replace_nodes();
         }
