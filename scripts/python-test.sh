@@ -1,4 +1,5 @@
 #!/usr/bin/env bash
+# Usage: scripts/python-test.sh [--build-only]
 # Builds the Python package's wheel, installs it outside the checkout, checks its types, and tests it on a local network.
 set -euo pipefail
 
@@ -13,4 +14,5 @@ nice -n 19 maturin build --locked --profile dev --manifest-path "$package/Cargo.
     --out "$environment"
 pip install --quiet "$environment"/*.whl
 (cd "$environment" && mypy --strict "$package/python" && python -m mypy.stubtest zinvault)
+[[ ${1-} != --build-only ]] || exit 0
 cargo test --locked --workspace --test cluster -- --ignored python_package::
