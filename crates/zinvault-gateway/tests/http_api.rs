@@ -138,6 +138,14 @@ async fn expect_error(request: RequestBuilder, status: u16, code: &str) {
     assert!(body["error"]["code"] == code && body["error"]["message"].is_string(), "{body}");
 }
 
+async fn wait_until(condition: impl Fn() -> bool) {
+    let start_time = std::time::Instant::now();
+    while !condition() {
+        assert!(start_time.elapsed() < Duration::from_secs(60), "the condition is still false after 60 s");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}
+
 fn make_chunked_body(bytes: &[u8]) -> reqwest::Body {
     let chunks: Vec<_> = bytes.chunks(100_000).map(|chunk| std::io::Result::Ok(chunk.to_vec())).collect();
     reqwest::Body::wrap_stream(futures::stream::iter(chunks))
@@ -224,7 +232,8 @@ async fn bad_requests_get_their_own_errors_and_cost_nothing() {
         expect_error(fixture.build_read(b"x", suffix), 404, "not_found").await;
     }
     assert_eq!(fixture.network.count_deals(), 0);
-    assert_eq!(std::fs::read_dir(fixture.config.data_dir.join("spool")).unwrap().count(), 0);
+    // A refusal does not wait for the write that is in progress.
+    wait_until(|| std::fs::read_dir(fixture.config.data_dir.join("spool")).unwrap().count() == 0).await;
     assert!(matches!(Gateway::start(&fixture.config).await, Err(GatewayError::DataDirectory { .. })));
 }
 
@@ -503,7 +512,10 @@ async fn unknown_query_keys_and_requests_for_privacy_are_refused() {
 
 #[tokio::test]
 async fn upload_of_another_account_does_not_change_a_receipt() {
-    let (mut fixture, bytes) = (Fixture::start(GatewayLimits::default()).await, b"shared");
+    // Beside a pending upload, the search for another receipt ends after two time units, so those are production's.
+    let limits = GatewayLimits { max_stop_wait_ms: Some(300), ..GatewayLimits::default() };
+    let (mut fixture, bytes) =
+        (Fixture::start_on(MockNetwork::start_with(false, 10_000).await, limits).await, b"shared");
     let first_id = fixture.expect_receipt(fixture.build_upload("first", "", bytes), 201, bytes).await;
     // After the restart, only the network has the receipt.
     for is_restarted in [false, true] {

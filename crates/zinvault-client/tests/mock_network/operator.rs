@@ -350,9 +350,11 @@ async fn recover_deals(operator: Operator, request: RecoverDealsRequest) -> Resu
 }
 
 async fn recover_segment(operator: Operator, request: RecoverSegmentRequest) -> Result<Segment, WireError> {
-    let can_decode = operator.get_behavior() == Behavior::DecodesParity;
-    match get_segment(Operator { index: HOLDERS.start, ..operator }, request.0).await? {
-        SegmentResponse::Segment(segment) if can_decode => Ok(segment),
-        _ => Err(WireError::new(ErrorCode::Unavailable, "the mock has no parity")),
+    if operator.get_behavior() == Behavior::DecodesParity
+        && let SegmentResponse::Segment(segment) =
+            get_segment(Operator { index: HOLDERS.start, ..operator }, request.0).await?
+    {
+        return Ok(segment);
     }
+    Err(WireError::new(ErrorCode::Unavailable, "the mock has no parity"))
 }

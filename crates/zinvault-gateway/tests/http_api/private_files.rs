@@ -160,11 +160,6 @@ async fn limits_apply_to_the_ciphertext_and_a_refused_body_leaves_nothing() {
     assert_eq!(fixture.network.count_deals(), 0);
     let has_plaintext = || list_file_contents(&fixture.config.data_dir).iter().any(|it| contains_secret_text(it));
     // A refusal does not wait for the write that is in progress.
-    let wait_for_removal = async {
-        while has_plaintext() {
-            tokio::time::sleep(Duration::from_millis(50)).await;
-        }
-    };
-    tokio::time::timeout(Duration::from_secs(60), wait_for_removal).await.expect("a plaintext stays on the disk");
+    wait_until(|| !has_plaintext()).await;
     expect_status(build_upload(&plaintext[..2 * MIB]), 201).await;
 }
