@@ -515,7 +515,13 @@ async fn low_connection_limit_allows_concurrent_handshakes_of_one_address() {
 async fn probes_find_more_operators_than_the_connection_limit() {
     let config = NetworkConfig { topics: Vec::new(), max_connection_count: 3, ..make_config() };
     let prober = start_node(0, config.clone());
-    let mut peers = Vec::from_iter((1..=24).map(|index| start_node(index, config.clone())));
+    // Every second peer is at its own limit, and closes each link at once. The peers dial no loopback address, since
+    // their handshakes with each other would occupy the slots of the source address that they share with `prober`.
+    let start_peer = |index: u8| {
+        let max_connection_count = config.max_connection_count * usize::from(index % 2);
+        start_node(index, NetworkConfig { max_connection_count, founder_addresses: Vec::new(), ..config.clone() })
+    };
+    let mut peers = Vec::from_iter((1..=24).map(start_peer));
     prober.set_addresses(&Vec::from_iter(&peers));
     let keys = Vec::from_iter(peers.iter().map(|peer| peer.key));
     let probe_until = async |expected: &[_]| {
