@@ -86,6 +86,8 @@ pub(super) struct Disk {
     running_count: AtomicUsize,
     /// The operations that still run after their callers have given up. Any of them may yet write.
     abandoned_count: Arc<AtomicUsize>,
+    #[cfg(test)]
+    pub monitor_stop: std::sync::OnceLock<()>,
 }
 
 /// Counts an abandoned operation until both its thread and its caller have dropped their references.
@@ -102,7 +104,15 @@ impl Drop for AbandonmentGuard {
 impl Disk {
     pub fn new(config: DiskConfig, marker: DiskMarker) -> Self {
         let (measurements, running_count, abandoned_count) = Default::default();
-        Self { config, marker, measurements, running_count, abandoned_count }
+        Self {
+            config,
+            marker,
+            measurements,
+            running_count,
+            abandoned_count,
+            #[cfg(test)]
+            monitor_stop: Default::default(),
+        }
     }
 
     pub fn get_status(&self) -> DiskStatus {
@@ -239,6 +249,10 @@ impl Disk {
 fn run_monitor(disk: &Weak<Disk>, scan: &Scan) {
     let mut next_measurement = Instant::now();
     while let Some(disk) = disk.upgrade() {
+        #[cfg(test)]
+        if disk.monitor_stop.get().is_some() {
+            return;
+        }
         let (mut state, now) = (disk.measurements.lock(), Instant::now());
         let is_used = std::mem::take(&mut state.is_used) || disk.running_count.load(Ordering::Relaxed) > 0;
         let is_measurement_due = now >= next_measurement;

@@ -17,6 +17,11 @@ fn open_pair(root: &Path) -> ReplicaStore {
     open_store(root, &[("a", Some(1 << 30), false), ("b", Some(1 << 30), false)]).unwrap()
 }
 
+/// Keeps the measurements of the start. A later one may miss a concurrent write, or find a disk slow.
+fn stop_monitors(store: &ReplicaStore) {
+    store.environment.disks.iter().flat_map(|it| &it.disks).for_each(|disk| disk.monitor_stop.set(()).unwrap());
+}
+
 fn write_volumes(store: &ReplicaStore, volume_ids: std::ops::Range<VolumeId>) {
     for volume_id in volume_ids {
         let mut writer = store.begin_version(volume_id, None).unwrap();
@@ -55,6 +60,7 @@ fn create_root() -> tempfile::TempDir {
 fn packs_spread_by_free_space_and_stop_at_the_quotas() {
     let root = create_root();
     let store = open_store(root.path(), &[("a", Some(1 << 20), false), ("b", Some(3 << 20), false)]).unwrap();
+    stop_monitors(&store);
     write_volumes(&store, 0..16);
     assert_eq!(store.count_disk_packs(), [4, 12]);
     assert_eq!(store.measure_free_bytes().unwrap(), (4 << 20) - 16 * FILE_SIZE as u64);
@@ -68,6 +74,7 @@ fn packs_spread_by_free_space_and_stop_at_the_quotas() {
     // A lowered quota moves packs to a new disk.
     let disks = [("a", Some(1 << 19), false), ("b", Some(3 << 20), false), ("c", None, false)];
     let store = open_store(root.path(), &disks).unwrap();
+    stop_monitors(&store);
     assert!(store.move_packs(&|| false) > 0 && store.move_packs(&|| false) == 0);
     assert!(store.list_disks()[0].used_bytes <= 1 << 19);
     assert_eq!(list_intact_volumes(&store), Vec::from_iter(0..42));
@@ -78,6 +85,7 @@ fn the_default_directory_and_a_drained_disk_are_emptied_beside_reads_and_writes(
     let root = create_root();
     write_volumes(&open_store(root.path(), &[]).unwrap(), 0..8);
     let store = open_pair(root.path());
+    stop_monitors(&store);
     let base = store.get_volume(0).unwrap().unwrap().versions()[0].clone();
     let mut writer = store.begin_version(0, Some(&base)).unwrap();
     std::thread::scope(|scope| {
