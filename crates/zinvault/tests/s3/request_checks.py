@@ -211,9 +211,9 @@ def check_path_that_is_not_utf8_is_listed_and_can_be_read(fixture):
     assert client.get_object(Bucket="latin", Key=key)["Body"].read() == b"latin"
 
 
-def check_directory_marker_does_not_block_publishing(fixture):
+def check_key_that_is_no_plain_path_does_not_block_publishing(fixture):
     client = fixture.create_client("markers")
-    for key, content in [("a/", b""), ("a/b", b"marked")]:
+    for key, content in [("a/", b""), ("a/b", b"marked"), ("a/../c", b"marked"), ("a//d", b"marked")]:
         client.put_object(Bucket="markers", Key=key, Body=content)
     assert fixture.run_zinvault("publish", "markers")[-1]["file_count"] == 1
 

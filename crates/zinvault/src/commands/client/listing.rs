@@ -235,7 +235,11 @@ pub async fn publish_listing(arguments: PublishArguments, output: Output) -> Res
                 tracing::warn!("skipping {:?}, which is private", entry.as_path());
                 continue;
             }
-            entries.push(ManifestEntry { path: ArchivePath::new(entry.path)?, digest: entry.digest });
+            // An S3 key may have components such as `..`, which a manifest cannot hold.
+            match ArchivePath::new(entry.path) {
+                Ok(path) => entries.push(ManifestEntry { path, digest: entry.digest }),
+                Err(error) => tracing::warn!("skipping a file, since {error}"),
+            }
         }
         ensure!(!entries.is_empty(), "the catalog of account {} lists no files to publish", archive.account.id);
         let request = UploadRequest::from_bytes(archive.account.clone(), encode_manifest(None, &entries)?);
