@@ -127,13 +127,12 @@ async fn find_overlap(scan: &Scan, root: &Root, view: &View) -> Overlap {
                 vec![entry]
             }
         };
-        let is_ambiguous = may_hide_chosen_names(view, archive_path.as_bytes(), root).await;
+        let path = archive_path.as_bytes();
         for entry in hidden_entries {
-            let is_replaced = entry.path == archive_path.as_bytes();
+            let is_own_entry = entry.attributes.origin == root.origin
+                && (entry.path == path || has_root_name(view, &entry, path, root).await);
             match entry.attributes.origin {
-                origin if origin == root.origin && (is_replaced || has_root_name(&entry, root, is_ambiguous)) => {
-                    overlap = Overlap::OwnEntries;
-                }
+                _ if is_own_entry => overlap = Overlap::OwnEntries,
                 Origin::LocalPath(_) => return Overlap::Conflict,
                 Origin::Manifest => different_count += 1,
                 Origin::Upload => {}
@@ -174,20 +173,6 @@ fn is_foreign(entry: &Entry, root: &Root) -> bool {
 /// Returns whether listing the local file with the hash `content_id` in place of `entry` would hide one of another path.
 pub(super) fn is_name_taken(entry: &Entry, content_id: FileId, root: &Root) -> bool {
     entry.get_content_digest().file_id != content_id && is_foreign(entry, root)
-}
-
-/// Returns whether the directory `root` has no mark yet, and no entry that an earlier release may have named otherwise.
-pub(super) async fn needs_directory_mark(view: &View, root: &Root) -> bool {
-    if view.is_stored_directory(root.name.as_bytes()).await {
-        return false;
-    }
-    let mut entries = view.list_entries(&[root.name.as_bytes(), b"/"].concat());
-    while let Some(Entry { attributes, .. }) = entries.read_entry().await {
-        if attributes.origin == root.origin && !attributes.headers.contains_key(Attributes::ROOT_LENGTH_KEY) {
-            return false;
-        }
-    }
-    view.check_complete().is_ok()
 }
 
 /// Returns whether `entry` was stored from the local file that `root` has at its path, or from a directory between them.
@@ -236,34 +221,37 @@ fn is_default_name(name: &[u8], root: &Root) -> bool {
     }
 }
 
-/// Returns whether the entries below a file at `path` may be from an earlier release's `put --as PATH/NAME`.
+/// Returns whether `entry`, which lacks `ROOT_LENGTH_KEY`, may be from an earlier release's `put --as NAME/PATH`.
 ///
-/// Only a mark shows that `root` was stored as a directory under its own name instead.
-async fn may_hide_chosen_names(view: &View, path: &[u8], root: &Root) -> bool {
-    path == root.name.as_bytes() && !view.is_stored_directory(path).await
+/// Every release that records modification times also records a chosen name. For other entries, only a later `put` of
+/// the whole directory `name` shows that they are files of that directory.
+async fn may_have_chosen_name(view: &View, entry: &Entry, name: &[u8]) -> bool {
+    !entry.attributes.headers.contains_key(Attributes::MODIFIED_TIME_KEY)
+        && !view.is_confirmed_with_directory(entry, name).await
 }
 
-/// Returns whether `entry`, which has the origin of `root` and overlaps its name, was stored under that name.
+/// Returns whether `entry`, which has the origin of `root` and which a file at `path` contradicts, was stored under
+/// the name of `root`.
 ///
-/// Earlier releases did not record a chosen name, so their entries match any, unless `is_ambiguous` is set. That is the
-/// result of [`may_hide_chosen_names`].
-fn has_root_name(entry: &Entry, root: &Root, is_ambiguous: bool) -> bool {
+/// Earlier releases did not record a chosen name, so their entries match any, except for a file that is `root` itself.
+async fn has_root_name(view: &View, entry: &Entry, path: &[u8], root: &Root) -> bool {
     let (name, first_component) = (root.name.as_bytes(), get_root_name(&entry.path));
     match entry.attributes.headers.get(Attributes::ROOT_LENGTH_KEY) {
         Some(length) => length.parse() == Ok(name.len()),
-        None => !is_ambiguous && (first_component == name || !is_default_name(first_component, root)),
+        None if path == name && may_have_chosen_name(view, entry, name).await => false,
+        None => first_component == name || !is_default_name(first_component, root),
     }
 }
 
 /// Returns whether `entry`, which a file at `path` contradicts, is from an earlier state of the tree of `root`.
 ///
 /// One local path can be stored under several chosen names, so only a contradiction inside such a name shows that.
-fn is_from_earlier_shape(entry: &Entry, path: &[u8], root: &Root, is_ambiguous: bool) -> bool {
+async fn is_from_earlier_shape(view: &View, entry: &Entry, path: &[u8], root: &Root) -> bool {
     let has_local_name = root.claim.is_some() || root.name.as_path().file_name() == Some(&get_base_name(&root.path));
     let min_length = root.name.as_bytes().len() + usize::from(!has_local_name);
     entry.attributes.origin == root.origin
-        && has_root_name(entry, root, is_ambiguous)
         && entry.path.len().min(path.len()) >= min_length
+        && has_root_name(view, entry, path, root).await
 }
 
 /// Builds the change that lists `deal` at `path`. It deletes the names of `root` that the tree's new shape contradicts.
@@ -276,10 +264,10 @@ pub(super) async fn describe_local_file(
 ) -> Change {
     let (mut change, mut old_entry) = (Change::default(), None);
     if let Some(path) = path.map(ArchivePath::as_bytes) {
-        let entries = list_contradicted_entries(view, path).await;
-        let is_ambiguous = !entries.is_empty() && may_hide_chosen_names(view, path, root).await;
-        for entry in entries.into_iter().filter(|entry| is_from_earlier_shape(entry, path, root, is_ambiguous)) {
-            change.remove_entry(&entry.path);
+        for entry in list_contradicted_entries(view, path).await {
+            if is_from_earlier_shape(view, &entry, path, root).await {
+                change.remove_entry(&entry.path);
+            }
         }
         old_entry = view.find_entry(path).await;
     }
@@ -341,7 +329,7 @@ mod tests {
         catalog.fetch_view().await.unwrap();
     }
 
-    /// Lists a file at `path` as an earlier release does: without `ROOT_LENGTH_KEY` and without a directory mark.
+    /// Lists a file at `path` as an earlier release does: without `ROOT_LENGTH_KEY` and `MODIFIED_TIME_KEY`.
     async fn list_legacy_file(catalog: &Catalog, local_path: &Path, path: &str) -> Entry {
         let attributes = Attributes { origin: compute_origin(local_path), ..Attributes::default() };
         let (entry, mut change) =
@@ -447,7 +435,6 @@ mod tests {
     }
 
     #[tokio::test]
-
     async fn local_file_keeps_the_time_of_an_object_with_its_bytes() {
         let catalog = open_catalog();
         let object = list_object(&catalog, 1).await;
@@ -457,14 +444,14 @@ mod tests {
     }
 
     #[tokio::test]
-    #[should_panic(expected = "known issue: an older confirmation lets a file delete a chosen name")]
-    async fn file_keeps_a_name_that_an_earlier_release_has_chosen_after_a_confirmation() {
+    async fn file_keeps_a_name_that_an_earlier_release_has_chosen_in_a_stored_directory() {
         let (catalog, local_path) = (open_catalog(), Path::new("backup"));
         list_file(&catalog, local_path, "backup", "backup/a").await;
         let entry = list_legacy_file(&catalog, local_path, "backup/monday/a").await;
         list_file(&catalog, local_path, "backup", "backup").await;
-        let old_entry = catalog.get_local_view().find_entry(&entry.path).await;
-        assert_eq!(old_entry, Some(entry), "known issue: an older confirmation lets a file delete a chosen name");
+        let view = catalog.get_local_view();
+        assert_eq!(view.find_entry(b"backup/a").await, None);
+        assert_eq!(view.find_entry(&entry.path).await, Some(entry));
     }
 
     #[tokio::test]

@@ -18,7 +18,6 @@
 //! | `P` hash of a local path | nothing; `put --encrypt` has stored that file or directory |
 //! | `R` path | whether the files at and below the path are renewed |
 //! | `S` write id | nothing; that named upload has succeeded |
-//! | `T` name | nothing; `put` has stored a directory under that name |
 //! | `V` position | the keys and the results of that location's entries |
 //!
 //! A value starts with a [`Rank`], which decides between the values of one key. A record with
@@ -52,7 +51,6 @@ pub(crate) const PRIVATE_ORIGIN_SECTION: u8 = b'P';
 pub(crate) const RENEWAL_SECTION: u8 = b'R';
 pub(crate) const REVISION_SECTION: u8 = b'L';
 pub(crate) const SUCCESS_SECTION: u8 = b'S';
-pub(crate) const DIRECTORY_SECTION: u8 = b'T';
 pub(crate) const LOCATION_SECTION: u8 = b'V';
 /// Precedes the [`KeyHash`] of a path that an entry covers without changing it. No run has such a record.
 pub(crate) const KEPT_KEY_SECTION: u8 = b'=';
@@ -535,11 +533,6 @@ impl Change {
     /// Resumes or stops the renewal of the files at and below `path`, or of the file with that id.
     pub fn set_renewal(&mut self, path: &[u8], is_renewed: bool) {
         self.add_record(build_key(RENEWAL_SECTION, path), UNASSIGNED_TIME, 0, &is_renewed);
-    }
-
-    /// States that `put` has started a directory under `name`, which had no paths below it.
-    pub fn mark_directory(&mut self, name: &[u8]) {
-        self.add_record(build_key(DIRECTORY_SECTION, name), 0, 0, &());
     }
 
     /// States that the directory `path` exists without any path below it. It gets the time of the write's position.

@@ -4,8 +4,8 @@ use zinvault_client::ClientError;
 use zinvault_ledger::deal::DealEntry;
 
 use super::records::{
-    BUCKET_SECTION, DELETION_SECTION, DIRECTORY_SECTION, EMPTY_DIRECTORY_SECTION, FILE_SECTION, NAME_SECTION,
-    PRIVATE_ORIGIN_SECTION, RENEWAL_SECTION, build_key,
+    BUCKET_SECTION, DELETION_SECTION, EMPTY_DIRECTORY_SECTION, FILE_SECTION, NAME_SECTION, PRIVATE_ORIGIN_SECTION,
+    RENEWAL_SECTION, build_key,
 };
 use super::tree::Record;
 use super::{Change, Entry, ListedFile, View, is_at_or_below};
@@ -29,14 +29,9 @@ impl View {
     /// Builds the change that repeats all buckets, deletions and renewal rules, so that they last as long as renewed files.
     pub async fn copy_settings(&self) -> Change {
         let mut change = Change::default();
-        for section in [
-            PRIVATE_ORIGIN_SECTION,
-            BUCKET_SECTION,
-            DELETION_SECTION,
-            DIRECTORY_SECTION,
-            EMPTY_DIRECTORY_SECTION,
-            RENEWAL_SECTION,
-        ] {
+        for section in
+            [PRIVATE_ORIGIN_SECTION, BUCKET_SECTION, DELETION_SECTION, EMPTY_DIRECTORY_SECTION, RENEWAL_SECTION]
+        {
             change.append(self.copy_records(vec![section], |_| true).await);
         }
         change

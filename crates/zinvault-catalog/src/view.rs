@@ -10,8 +10,8 @@ use zinvault_ledger::ids::{Credits, FileId};
 
 use super::manifest_terms::TermCache;
 use super::records::{
-    BUCKET_SECTION, CHARGE_SECTION, DIRECTORY_SECTION, EMPTY_DIRECTORY_SECTION, FILE_SECTION, NAME_SECTION,
-    RENEWAL_SECTION, Rank, SUCCESS_SECTION, build_deal_key, build_key, decode_value,
+    BUCKET_SECTION, CHARGE_SECTION, EMPTY_DIRECTORY_SECTION, FILE_SECTION, NAME_SECTION, RENEWAL_SECTION, Rank,
+    SUCCESS_SECTION, build_deal_key, build_key, decode_value,
 };
 use super::snapshot::Snapshot;
 use super::tree::{Cursor, Sources};
@@ -211,12 +211,6 @@ impl View {
     pub async fn has_successful_write(&self, write_id: WriteId) -> bool {
         self.sources.get_value(build_key(SUCCESS_SECTION, &write_id.to_bytes())).await.is_some()
             || Box::pin(self.has_legacy_success(write_id)).await
-    }
-
-    /// Returns whether some `put` has stored a directory as `name`, and had a local file for each path below it.
-    pub async fn is_stored_directory(&self, name: &[u8]) -> bool {
-        self.sources.get_value(build_key(DIRECTORY_SECTION, name)).await.is_some()
-            || self.has_directory_confirmation(name).await
     }
 
     /// Returns whether [`Change::add_empty_directory`] has added `path`.

@@ -13,7 +13,7 @@ use zinvault_client::receipt::Receipt;
 use zinvault_ledger::deal::DealEntry;
 
 use super::{FileProgress, PendingFile, Run, apply_timeout};
-use crate::naming::{build_local_write, describe_local_file, is_name_taken, needs_directory_mark};
+use crate::naming::{build_local_write, describe_local_file, is_name_taken};
 use crate::scan::{LocalFile, Root};
 use crate::{ArchiveError, ArchivePath};
 
@@ -35,7 +35,7 @@ pub(crate) struct SavedFile {
 
 /// Builds the change that lists `files`. A file of a revoked root gets no path.
 pub(crate) async fn describe_files(view: &View, files: &[SavedFile], is_revision: bool) -> Change {
-    let (mut change, mut root_names, mut origins) = (Change::default(), HashSet::new(), HashSet::new());
+    let (mut change, mut origins) = (Change::default(), HashSet::new());
     for SavedFile { deal, path, local_file, root, expired_deal } in files {
         // A new deal repeats the expired one in any case, since the record that lists that may be about to expire.
         if let Some(expired_deal) = expired_deal
@@ -49,12 +49,6 @@ pub(crate) async fn describe_files(view: &View, files: &[SavedFile], is_revision
         if root.is_revoked() {
             change.add_deal(deal);
             continue;
-        }
-        if path.as_ref().is_some_and(|path| *path != root.name)
-            && root_names.insert(root.name.as_bytes())
-            && needs_directory_mark(view, root).await
-        {
-            change.mark_directory(root.name.as_bytes());
         }
         change.append(describe_local_file(view, deal, local_file, path.as_ref(), root).await);
     }

@@ -44,12 +44,10 @@ fn build_key_prefix(path_prefix: &[u8]) -> Vec<u8> {
 }
 
 impl View {
-    /// Returns whether one confirmation covers all paths below `name`.
-    pub(crate) async fn has_directory_confirmation(&self, name: &[u8]) -> bool {
-        self.sources
-            .get_value([build_key_prefix(name), codec::encode(&(&b"/"[..], &b"0"[..]))].concat())
-            .await
-            .is_some()
+    /// Returns whether one confirmation covers all paths below `name`, and `entry` is no later than it.
+    pub async fn is_confirmed_with_directory(&self, entry: &Entry, name: &[u8]) -> bool {
+        let key = [build_key_prefix(name), codec::encode(&(&b"/"[..], &b"0"[..]))].concat();
+        self.sources.get_value(key).await.is_some_and(|value| entry.modified_at_ms <= split_time(&value).0)
     }
 }
 
