@@ -30,8 +30,8 @@ pub struct DealGroup {
     start_height: Height,
     /// Whether an earlier process may have sent deals that no look-up finds yet.
     is_resumed: bool,
-    /// The prices of the group's own deals, as far as they are known.
-    paid_prices: HashMap<FileId, Credits>,
+    /// The deals above `start_height`, as far as they are known. A concurrent upload may have sent some of them.
+    paid_deals: HashMap<FileId, DealEntry>,
     reservation: Option<CreditReservation>,
 }
 
@@ -64,18 +64,18 @@ impl DealGroup {
     ) -> Self {
         let mut file_ids = HashSet::new();
         digests.retain(|digest| file_ids.insert(digest.file_id));
-        let (paid_prices, reservation) = Default::default();
-        Self { account, id, digests, closing_price, start_height, is_resumed, paid_prices, reservation }
+        let (paid_deals, reservation) = Default::default();
+        Self { account, id, digests, closing_price, start_height, is_resumed, paid_deals, reservation }
     }
 
     /// Returns whether the account is known to have paid for a file of the group since `start_height`.
     pub fn is_charged(&self) -> bool {
-        !self.paid_prices.is_empty()
+        !self.paid_deals.is_empty()
     }
 
-    /// Computes what the account is known to have paid for the files, plus the closing deal if `is_closed`.
-    pub fn compute_charge(&self, is_closed: bool) -> Credits {
-        self.paid_prices.values().copied().fold(if is_closed { self.closing_price } else { 0 }, Credits::saturating_add)
+    /// Lists the deals of the group's files that the account is known to have paid for since `start_height`.
+    pub fn list_paid_deals(&self) -> impl Iterator<Item = &DealEntry> {
+        self.paid_deals.values()
     }
 
     /// Returns the tag for the deal that ends the reservation.
@@ -97,7 +97,7 @@ impl DealGroup {
     }
 
     fn note_deal(&mut self, deal: &DealEntry) {
-        self.paid_prices.extend((deal.height > self.start_height).then_some((deal.file_id, deal.price)));
+        self.paid_deals.extend((deal.height > self.start_height).then_some((deal.file_id, *deal)));
     }
 
     /// Lists the files for which the account has no deal.

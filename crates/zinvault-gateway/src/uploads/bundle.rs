@@ -12,7 +12,7 @@ use zinvault_client::bundle::Bundle;
 use zinvault_client::receipt::Receipt;
 use zinvault_client::wire::{ErrorCode, WireError};
 use zinvault_client::{ClientError, FlowId};
-use zinvault_ledger::ids::FileId;
+use zinvault_ledger::ids::{Credits, FileId};
 
 use super::spooled_request::SpooledRequest;
 use super::{Admission, Upload, Uploads, run_blocking, to_disk_error};
@@ -182,10 +182,9 @@ impl Uploads {
     async fn run_bundle(self: Arc<Self>, mut task: Box<BundleTask>) {
         let (bundle_id, account_id) = (task.upload.file_id, task.upload.account_id);
         let start_time = tokio::time::Instant::now();
-        let mut are_files_paid = false;
         if let Some(earlier_upload) = task.earlier_upload.take() {
             task.bundle_upload.group.release_reservation();
-            are_files_paid = earlier_upload.result.wait().await.is_ok();
+            earlier_upload.result.wait().await;
         }
         // With the marker of an earlier upload, a restart would drop this one after it has paid for a file.
         while self.clear_failure(bundle_id, account_id).await.is_err() {
@@ -195,7 +194,8 @@ impl Uploads {
         let get_content = |index: usize| record.to_content_at(bundle.files[..index].iter().map(|file| file.size).sum());
         let result = bundle_upload.save_bundle(&self.client, get_content, *flow_id, Some(upload.clone())).await;
         let (group, is_closed) = (&task.bundle_upload.group, matches!(result, Ok(_) | Err(BundleError::Conflict)));
-        let charge = group.compute_charge(is_closed) - if are_files_paid { group.compute_charge(false) } else { 0 };
+        let file_prices = group.list_paid_deals().map(|deal| self.counted_deals.claim_price(deal));
+        let charge = file_prices.fold(if is_closed { group.closing_price } else { 0 }, Credits::saturating_add);
         task.bundle_upload.group.release_reservation();
         let settlement = task.budget.take().map(|budget| budget.settle_price(charge));
         let result = result.map_err(convert_error);

@@ -3,15 +3,39 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use hashlink::LruCache;
+use parking_lot::Mutex;
 use zinvault_client::receipt::Receipt;
 use zinvault_client::wire::WireError;
 use zinvault_client::{Client, FileDigest, UploadRequest};
-use zinvault_ledger::ids::Credits;
+use zinvault_ledger::deal::DealEntry;
+use zinvault_ledger::ids::{Credits, DealId, Height};
 
 use super::Listing;
 use crate::accounts::QUOTE_TIMEOUT;
 use crate::authorization::Grant;
 use crate::tokens::budget::{BudgetReservation, PendingSync};
+
+/// A request that shares an older deal counts its price again.
+const MAX_COUNTED_DEALS: usize = 65_536;
+
+/// The latest deals whose price a request has counted. Concurrent requests for the same bytes share one deal, and a
+/// bundle cannot tell which of them has sent it.
+pub(super) struct CountedDeals(Mutex<LruCache<(DealId, Height), ()>>);
+
+impl Default for CountedDeals {
+    fn default() -> Self {
+        Self(Mutex::new(LruCache::new(MAX_COUNTED_DEALS)))
+    }
+}
+
+impl CountedDeals {
+    /// Returns the price of `deal` to its first caller, and zero to later ones.
+    pub fn claim_price(&self, deal: &DealEntry) -> Credits {
+        // A file that has expired and is stored again gets the same deal id.
+        if self.0.lock().insert((deal.compute_deal_id(), deal.height), ()).is_none() { deal.price } else { 0 }
+    }
+}
 
 impl Listing {
     /// Checks the write's path, and names the token in its version.
@@ -51,6 +75,7 @@ impl Listing {
     pub(super) fn take_charge(
         &mut self,
         client: &Client,
+        counted_deals: &CountedDeals,
         receipt: Option<&Receipt>,
         request: Option<&UploadRequest>,
     ) -> Option<Charge> {
@@ -64,7 +89,7 @@ impl Listing {
         });
         let name_price = self.catalog.quote_pending_write(&self.write, new_receipt.is_some()).unwrap_or(0);
         let (deal_price, min_standalone_price) = match new_receipt {
-            Some(receipt) => (receipt.entry().price.saturating_add(name_price), 0),
+            Some(receipt) => (counted_deals.claim_price(receipt.entry()).saturating_add(name_price), 0),
             None => (0, if receipt.is_some() && self.has_path() { name_price } else { 0 }),
         };
         Some(Charge { budget, deal_price, min_standalone_price, standalone_price: self.write.standalone_price.clone() })

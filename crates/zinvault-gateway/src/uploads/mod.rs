@@ -29,7 +29,7 @@ use zinvault_ledger::ids::{AccountId, FileId};
 
 use bundle::BundleReceipts;
 pub(crate) use bundle::ReceivedBundle;
-use charge::Charge;
+use charge::{Charge, CountedDeals};
 pub(crate) use listing::{Commitment, Listing, ListingReceiver, build_write};
 use names::{ListedNames, PendingName, PendingNames};
 pub(crate) use names::{NameId, build_concurrent_write_error, build_name_taken_error};
@@ -97,6 +97,7 @@ pub(crate) struct Uploads {
     pub metrics: UploadMetrics,
     listed_names: ListedNames,
     bundle_receipts: BundleReceipts,
+    counted_deals: CountedDeals,
     client: Arc<Client>,
     catalogs: HashMap<AccountId, Arc<Catalog>>,
     failures: FailureStore,
@@ -143,6 +144,7 @@ impl Uploads {
             metrics: UploadMetrics::default(),
             listed_names: ListedNames::new(),
             bundle_receipts: BundleReceipts::default(),
+            counted_deals: CountedDeals::default(),
             client,
             failures: failure_store,
             failure_keys: Mutex::default(),
@@ -425,7 +427,8 @@ impl Uploads {
             };
             let result = result.map_err(WireError::from);
             task.filing.take().filter(|_| result.is_ok()).into_iter().for_each(PendingFiling::mark_saved);
-            let charge = task.listing.take_charge(&self.client, result.as_ref().ok(), Some(request));
+            let charge =
+                task.listing.take_charge(&self.client, &self.counted_deals, result.as_ref().ok(), Some(request));
             match &result {
                 Ok(receipt) => {
                     Box::pin(self.finish_listing(task.listing, &task.upload, receipt, task.name.as_ref())).await
@@ -438,7 +441,7 @@ impl Uploads {
             self.registry.lock().finish_upload(task.upload.clone(), result);
         } else {
             let receipt = task.upload.result.wait().await.as_ref().ok();
-            let charge = task.listing.take_charge(&self.client, receipt, None);
+            let charge = task.listing.take_charge(&self.client, &self.counted_deals, receipt, None);
             if let Some(receipt) = receipt {
                 Box::pin(self.finish_listing(task.listing, &task.upload, receipt, task.name.as_ref())).await;
             }

@@ -78,6 +78,44 @@ async fn failed_upload_returns_its_budget_and_a_pending_one_keeps_it_over_a_rest
     assert_eq!(fixture.network.count_deals(), 1);
 }
 
+/// Submits a bundle of `contents` under `name`, and returns its `Location`.
+async fn start_bundle(fixture: &Fixture, token: &str, name: &str, contents: [&str; 2]) -> String {
+    let format_part =
+        |text| format!("--x\r\ncontent-disposition: form-data; name=\"file\"; filename=\"{text}\"\r\n\r\n{text}\r\n");
+    let request = fixture.build_request(Method::POST, &format!("/v1/bundles?name={name}&wait=false"));
+    let request = request.bearer_auth(token).header("content-type", "multipart/form-data; boundary=x");
+    let response = expect_status(request.body(contents.map(format_part).concat() + "--x--\r\n"), 202).await;
+    response.headers()["location"].to_str().unwrap().to_owned()
+}
+
+#[tokio::test]
+async fn budget_counts_a_file_of_concurrent_bundles_once() {
+    let mut fixture = Fixture::start_with_catalog_logs().await;
+    fixture.config.private_listen = Some("127.0.0.1:0".parse().unwrap());
+    fixture.restart_gateway().await;
+    let token = fixture.create_token("anna", Rights { monthly_budget: Some(1 << 39), ..Rights::new_unlimited() });
+    fixture.network.set_behavior(0..OPERATOR_COUNT, Behavior::Unavailable);
+    let locations = [
+        start_bundle(&fixture, &token, "a", ["motion", "exhibit"]).await,
+        start_bundle(&fixture, &token, "b", ["answer", "exhibit"]).await,
+    ];
+    fixture.network.set_behavior(0..OPERATOR_COUNT, Behavior::Honest);
+    for location in locations {
+        let request = fixture.build_request(Method::GET, &format!("{location}?wait_ms=120000"));
+        expect_status(request.bearer_auth(&token), 200).await;
+    }
+    // The mock's price of a catalog entry is not the quoted one, which the budget counts.
+    let deals = fixture.network.chain.lock().entries.clone();
+    let file_prices = Vec::from_iter(deals.iter().filter(|deal| deal.sequence == 0).map(|deal| deal.price));
+    assert_eq!(file_prices.len(), 5, "three files and two indexes");
+    let text =
+        fixture.wait_for_metric(fixture.private_url.as_ref().unwrap(), r#"uploads_total{result="saved"} 2"#).await;
+    let spent =
+        text.lines().find_map(|line| line.strip_prefix(r#"zinvault_gateway_token_spent_credits{token="anna"} "#));
+    let entry_credits = spent.unwrap().parse::<u64>().unwrap() - file_prices.iter().sum::<u64>();
+    assert!(file_prices.iter().all(|&price| entry_credits < price), "{entry_credits} credits beside {file_prices:?}");
+}
+
 #[tokio::test]
 async fn token_file_changes_apply_at_once_and_a_damaged_one_admits_nobody() {
     let fixture = Fixture::start(GatewayLimits::default()).await;
