@@ -13,6 +13,7 @@ mod read_cache;
 
 use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use mock_network::{Behavior, HOLDERS, MockNetwork, OPERATOR_COUNT};
@@ -431,7 +432,6 @@ async fn finished_name_keeps_its_receipt_during_a_repeated_upload() {
 }
 
 #[tokio::test]
-
 async fn request_without_name_id_keeps_its_receipt_during_a_repeated_upload() {
     let (fixture, bytes) = (Fixture::start_with_catalog_logs().await, b"repeated");
     repeat_upload_during_outage(&fixture, bytes).await;
@@ -441,6 +441,29 @@ async fn request_without_name_id_keeps_its_receipt_during_a_repeated_upload() {
     let response = expect_status(fixture.build_upload("first", "?wait=false", bytes), 202).await;
     expect_status(fixture.build_request(Method::GET, response.headers()["location"].to_str().unwrap()), 202).await;
     expect_status(fixture.build_read(bytes, "/receipt").bearer_auth("first"), 202).await;
+}
+
+#[tokio::test]
+async fn gateway_that_has_not_seen_the_first_upload_gives_its_receipt_beside_a_repeated_one() {
+    let (mut fixture, bytes) = (Fixture::start(GatewayLimits::default()).await, generate_bytes(1, MIB + 1));
+    fixture.expect_receipt(fixture.build_upload("first", "", &bytes), 201, &bytes).await;
+    fixture.config.data_dir.set_file_name("other-data");
+    fixture.restart_gateway().await;
+    fixture.network.set_behavior(HOLDERS, Behavior::WrongSegment(0));
+    fixture.network.is_paused.store(true, Ordering::SeqCst);
+    expect_status(fixture.build_upload("first", "?wait=false", &bytes), 202).await;
+    // A search that times out leaves the field out.
+    let poll_receipt = async {
+        loop {
+            let response = expect_status(fixture.build_read(&bytes, "/receipt"), 202).await;
+            if let Some(receipt) = response.json::<Value>().await.unwrap().get("earlier_receipt") {
+                return receipt.to_string();
+            }
+        }
+    };
+    let text = tokio::time::timeout(Duration::from_secs(120), poll_receipt).await.unwrap();
+    let receipt = Network::from(&fixture.network.genesis).create_verifier().verify_json(text.as_bytes()).unwrap();
+    assert_eq!(FileDigest::from(receipt.entry()), FileDigest::from_bytes(&bytes));
 }
 
 #[tokio::test]

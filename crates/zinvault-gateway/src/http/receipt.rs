@@ -44,6 +44,9 @@ enum Finding {
     /// With the time that each stage took, if one of this gateway's uploads has ended in it.
     Receipt(Receipt, Option<StageDurations>),
     Pending(Progress),
+    /// A pending upload that repeats the saved deal of the receipt. Its sender may be replacing lost copies, and polls
+    /// with the same request as anybody else, so that receipt must not be the result.
+    Repetition(Progress, Receipt),
 }
 
 impl From<&Receipt> for Finding {
@@ -101,19 +104,22 @@ pub(super) async fn get_receipt(
         let is_selected = |upload: &Arc<Upload>| account_id.map_or(upload.is_pending(), |id| id == upload.account_id);
         services.uploads.list_uploads(&file_id).into_iter().rfind(is_selected)?.acceptance.get().copied()
     };
-    Ok(match finding? {
+    let (progress, earlier_receipt) = match finding? {
         Finding::Receipt(receipt, durations) => {
             let acceptance = parameters.acceptance.then(|| find_acceptance(Some(receipt.entry().account_id))).flatten();
             let receipt = add_acceptance(&services, receipt, acceptance)?;
-            services.recent_proofs.build_response(&receipt, parameters.form, durations)
+            return Ok(services.recent_proofs.build_response(&receipt, parameters.form, durations));
         }
-        Finding::Pending(progress) => {
-            let find_token_account = || Some(authenticate_caller(&services, &headers).ok()?.get_account_id());
-            let acceptance = find_acceptance(parameters.account_id.or_else(find_token_account));
-            let acceptance = acceptance.and_then(|acceptance| sign_acceptance(&services, acceptance));
-            (StatusCode::ACCEPTED, build_pending_body(file_id, progress, acceptance)).into_response()
-        }
-    })
+        Finding::Pending(progress) => (progress, None),
+        Finding::Repetition(progress, receipt) => (progress, Some(receipt)),
+    };
+    let find_token_account = || Some(authenticate_caller(&services, &headers).ok()?.get_account_id());
+    let acceptance = find_acceptance(parameters.account_id.or_else(find_token_account));
+    let mut body = build_pending_body(file_id, progress, acceptance.and_then(|it| sign_acceptance(&services, it)));
+    if let Some(receipt) = earlier_receipt {
+        body["earlier_receipt"] = json!(receipt.to_document(ReceiptForm::default()));
+    }
+    Ok((StatusCode::ACCEPTED, body).into_response())
 }
 
 async fn find_receipt(
@@ -221,14 +227,18 @@ async fn wait_for_any_account(
             };
         };
         let position = client.get_chain_position();
-        let is_search_final = match timeout(get_search_timeout(client), client.find_receipt(file_id, None)).await {
-            // An account that sends a saved file again may be replacing lost copies, so it waits for that upload.
-            Ok(Ok(Some(receipt))) if pending_uploads.iter().all(|it| it.account_id != receipt.entry().account_id) => {
-                return Ok(Finding::from(&receipt));
-            }
-            Ok(Ok(Some(_)) | Err(ClientError::NotFound { .. })) => true,
-            _ => false,
-        };
+        let (is_search_final, saved_receipt) =
+            match timeout(get_search_timeout(client), client.find_receipt(file_id, None)).await {
+                // An account that sends a saved file again may be replacing lost copies, so it waits for that upload.
+                Ok(Ok(Some(receipt)))
+                    if pending_uploads.iter().all(|it| it.account_id != receipt.entry().account_id) =>
+                {
+                    return Ok(Finding::from(&receipt));
+                }
+                Ok(Ok(Some(receipt))) => (true, Some(receipt)),
+                Ok(Err(ClientError::NotFound { .. })) => (true, None),
+                _ => (false, None),
+            };
         let results = select_all(pending_uploads.iter().map(|upload| Box::pin(upload.result.wait())));
         tokio::select! {
             biased;
@@ -238,7 +248,10 @@ async fn wait_for_any_account(
                 }
                 return Ok(Finding::Receipt(receipt.clone(), Some(pending_uploads[index].get_stage_durations())));
             },
-            () = sleep_until(deadline) => return Ok(Finding::Pending(last_upload.get_progress())),
+            () = sleep_until(deadline) => return Ok(match saved_receipt {
+                Some(receipt) => Finding::Repetition(last_upload.get_progress(), receipt),
+                None => Finding::Pending(last_upload.get_progress()),
+            }),
             _ = client.wait_for_chain_change(position), if !is_search_final => {}
         }
     }
