@@ -22,7 +22,7 @@ use super::body::receive_upload;
 use super::extract::{authenticate_caller, compute_deadline, parse_query};
 use super::privacy::check_privacy_headers;
 use super::receipt::{add_acceptance, build_pending_body, sign_acceptance};
-use super::recheck::find_current_entry;
+use super::recheck::read_current_entry;
 use crate::accounts::QUOTE_TIMEOUT;
 use crate::tokens::Scope;
 use crate::uploads::{
@@ -139,7 +139,7 @@ async fn accept_upload(
     }
     let (account_id, declared_size) = (grant.key.id, body.size_hint().exact());
     let catalog = services.uploads.get_catalog(&account_id);
-    let (guard, unexpected_id) = Box::pin(evaluate_replaces(catalog, &parameters)).await?;
+    let (guard, current_id) = Box::pin(evaluate_replaces(catalog, &parameters)).await?;
     // A guard does not supersede an earlier request, which would replace the file once its body has arrived.
     if guard.is_some() && parameters.name.as_ref().is_some_and(|name| catalog.has_pending_write(name.as_bytes())) {
         return Err(build_concurrent_write_error());
@@ -153,15 +153,18 @@ async fn accept_upload(
         receive_upload(services, &grant, flow_id, &mut body.map_err(convert_body_error), declared_size, is_private)
             .await?;
     write.set_plaintext(received.plaintext.as_ref());
-    if unexpected_id.is_some_and(|file_id| file_id != received.digest.file_id) {
-        return Err(build_name_taken_error());
-    }
     if let (Some(name), Some(replaces)) = (&parameters.name, &parameters.replaces) {
-        let refresh_timeout = transfer_start.elapsed().min(QUOTE_TIMEOUT);
-        let entry = Box::pin(find_current_entry(catalog, name.as_bytes(), refresh_timeout)).await;
         let accepted_ids = [replaces.parse().ok(), Some(received.digest.file_id)];
-        if entry.is_some_and(|entry| !accepted_ids.contains(&Some(entry.digest.file_id))) {
+        if current_id.is_some() && !accepted_ids.contains(&current_id) {
             return Err(build_name_taken_error());
+        }
+        let refresh_timeout = transfer_start.elapsed().min(QUOTE_TIMEOUT);
+        match Box::pin(read_current_entry(catalog, name.as_bytes(), refresh_timeout)).await {
+            Some(Some(entry)) if !accepted_ids.contains(&Some(entry.digest.file_id)) => {
+                return Err(build_name_taken_error());
+            }
+            Some(None) if current_id.is_some() => return Err(build_concurrent_write_error()),
+            _ => {}
         }
     }
     let (mut listing, listing_receiver) = Listing::new(catalog.clone(), write, Commitment::Durable);
@@ -176,7 +179,7 @@ async fn accept_upload(
     ))
 }
 
-/// Returns the guard for `replaces`, and the name's current file if that is another one.
+/// Returns the guard for `replaces`, and the name's current file.
 ///
 /// During an outage, the last known state can accept an upload, because its guard detects any later change. That
 /// state cannot refuse one.
@@ -193,12 +196,12 @@ async fn evaluate_replaces(
     let evaluate_in = async |view: View| {
         let (entry, guard) = (view.find_entry(name.as_bytes()).await, view.get_guard());
         let current_id = entry.filter(|it| !it.is_expired(get_current_time_ms())).map(|it| it.digest.file_id);
-        view.check_complete().map(|()| (Some(guard), current_id.filter(|_| current_id != expected_id)))
+        view.check_complete().map(|()| (Some(guard), current_id))
     };
     let evaluate_in_last_state = async {
         tokio::time::sleep(QUOTE_TIMEOUT).await;
         let result = evaluate_in(catalog.find_view_with_own_writes()?).await;
-        result.ok().filter(|(_, unexpected_id)| unexpected_id.is_none())
+        result.ok().filter(|&(_, current_id)| current_id.is_none() || current_id == expected_id)
     };
     let evaluate_in_current_state = async {
         loop {

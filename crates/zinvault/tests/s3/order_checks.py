@@ -130,3 +130,20 @@ def check_condition_that_fails_during_the_transfer_costs_nothing(fixture):
     assert [finish_request() for finish_request in requests] == [409, 412]
     paid_sizes = {row.get("size") for row in fixture.run_zinvault("ls", "--versions")}
     assert paid_sizes.isdisjoint(map(len, contents))
+
+
+def check_deletion_during_a_conditional_transfer_costs_nothing(fixture):
+    client, target = fixture.create_client("vacated"), {"Bucket": "vacated", "Key": "key"}
+    response = client.put_object(**target, Body=b"deleted later")
+    file_id, contents = response["ResponseMetadata"]["HTTPHeaders"]["x-zinvault-file-id"], [b"a" * 4323, b"b" * 4324]
+    upload_url = f"{fixture.gateway['url']}/v1/files?name=vacated/key&replaces={file_id}&wait_ms=180000"
+    object_url = client.generate_presigned_url("put_object", target)
+    requests = [
+        start_slow_request("POST", upload_url, contents[0], build_token_header(fixture)),
+        start_slow_request("PUT", object_url, contents[1], {"if-match": response["ETag"]}),
+    ]
+    fixture.create_client(url=fixture.tls_gateway.s3_url).delete_object(**target)
+    wait_until(lambda: list_keys(client, "vacated") == [])
+    assert [finish_request() for finish_request in requests] == [409, 404]
+    paid_sizes = {row.get("size") for row in fixture.run_zinvault("ls", "--versions")}
+    assert paid_sizes.isdisjoint(map(len, contents))

@@ -16,7 +16,7 @@ use super::session::{PathClaim, Session, build_path, is_live};
 use super::{Backend, to_s3_error};
 use crate::accounts::QUOTE_TIMEOUT;
 use crate::http::body::receive_upload;
-use crate::http::recheck::find_current_entry;
+use crate::http::recheck::read_current_entry;
 use crate::tokens::Scope;
 use crate::uploads::{Commitment, Listing, ReceivedUpload};
 
@@ -121,9 +121,9 @@ impl<'a> Session<'a> {
         self.grant.label_attributes(&mut attributes);
         attributes.set_plaintext(received.plaintext.as_ref());
         if !condition.is_empty()
-            && let Some(entry) = Box::pin(find_current_entry(self.catalog, &path, QUOTE_TIMEOUT)).await
+            && let Some(entry) = Box::pin(read_current_entry(self.catalog, &path, QUOTE_TIMEOUT)).await
         {
-            check_condition(&condition, Some(&entry))?;
+            check_condition(&condition, entry.as_ref())?;
         }
         pending.set_attributes(attributes.clone());
         let (listing, listing_receiver) = Listing::new(self.catalog.clone(), pending, Commitment::WhileAwaited);
