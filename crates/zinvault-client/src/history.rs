@@ -2,6 +2,7 @@
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use futures::future::join_all;
 use serde::Serialize;
@@ -141,6 +142,13 @@ fn describe_missing_terms(sequences: BTreeSet<u32>) -> Option<String> {
     })
 }
 
+/// Returns whether the network was older than one term when a deal with `term_ms` was recorded.
+///
+/// Of the values that `retention_ms` has had, a client knows only `genesis_term_ms` and the length of `term_ms`.
+fn may_follow_expired_deal(term_ms: Range<u64>, genesis_time_ms: u64, genesis_term_ms: u64) -> bool {
+    term_ms.start.saturating_sub(genesis_time_ms) >= term_ms.end.saturating_sub(term_ms.start).min(genesis_term_ms)
+}
+
 impl Client {
     /// Fetches the history of the deal of [`Client::get_receipt`], and of its renewals.
     pub async fn get_file_history(
@@ -205,16 +213,27 @@ impl Client {
         Ok(FileHistory { source_count: source_urls.len(), ..history })
     }
 
-    /// Describes the catalog's deals before `first_deal`. Sequences start at zero again once all deals have expired.
+    /// Describes the deals that may precede `first_deal`. Sequences start at zero again once all deals have expired.
     async fn describe_lapsed_deals(&self, first_deal: &DealEntry) -> Option<String> {
-        let history = self.find_deal_history(&first_deal.account_id).filter(|_| first_deal.sequence == 0)?;
-        let deals = history.fetch_past_deals(&first_deal.account_id, &first_deal.file_id).await;
-        let deal_count = deals.expiry_times_ms.iter().filter(|&&time_ms| time_ms <= first_deal.recorded_at_ms).count();
-        (deal_count > 0).then(|| {
-            format!(
-                "the events of {deal_count} earlier deals are missing: they expired before the file was stored again"
-            )
-        })
+        if first_deal.sequence > 0 {
+            return None;
+        }
+        if let Some(history) = self.find_deal_history(&first_deal.account_id) {
+            let deals = history.fetch_past_deals(&first_deal.account_id, &first_deal.file_id).await;
+            let deal_count = deals.expiry_times_ms.iter().filter(|&&it| it <= first_deal.recorded_at_ms).count();
+            if deal_count > 0 {
+                return Some(format!(
+                    "the events of {deal_count} earlier deals are missing: they expired before the file was stored again"
+                ));
+            }
+        }
+        let (genesis_time_ms, genesis_term_ms) =
+            (self.network().get_genesis_time_ms(), self.network().parameters().retention_ms);
+        may_follow_expired_deal(first_deal.recorded_at_ms..first_deal.expires_at_ms, genesis_time_ms, genesis_term_ms)
+            .then(|| {
+                "deals that expired before the first listed one would be missing: the ledger keeps nothing of them"
+                    .into()
+            })
     }
 
     /// Fetches the events of `volume` from all holders, standbys and configured nodes, and unless that proves complete
@@ -337,5 +356,14 @@ mod tests {
     fn history_names_each_term_whose_volume_is_gone() {
         assert_eq!(describe_missing_terms([0, 1].into()), None);
         assert!(describe_missing_terms([1, 3].into()).unwrap().contains("2 of the account's 4 deals"));
+    }
+
+    #[test]
+    fn expired_deal_is_ruled_out_only_in_the_first_term_of_the_network() {
+        for (term_ms, expected) in
+            [(1_099..1_199, false), (1_100..1_200, true), (1_100..9_000, true), (1_050..1_060, true)]
+        {
+            assert_eq!(may_follow_expired_deal(term_ms.clone(), 1_000, 100), expected, "{term_ms:?}");
+        }
     }
 }

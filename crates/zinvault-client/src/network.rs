@@ -26,6 +26,7 @@ pub struct Network {
     founder_urls: Arc<OperatorUrls>,
     founder_ids_by_key: Arc<BTreeMap<PublicKey, OperatorId>>,
     genesis_balances: Arc<BTreeMap<AccountId, Credits>>,
+    genesis_time_ms: u64,
 }
 
 impl From<&Genesis> for Network {
@@ -37,6 +38,7 @@ impl From<&Genesis> for Network {
         Self {
             founder_ids_by_key: Arc::new(founder_ids.collect()),
             genesis_balances: Arc::new(balances.collect()),
+            genesis_time_ms: genesis.timestamp_ms,
             parameters: Arc::new(genesis.parameters.clone()),
             current_parameters: Arc::new(genesis.parameters.clone().into()),
             founders: Arc::new(genesis.build_trusted_voters()),
@@ -94,6 +96,10 @@ impl Network {
 
     pub fn get_genesis_balance(&self, account_id: &AccountId) -> Credits {
         self.genesis_balances.get(account_id).copied().unwrap_or(0)
+    }
+
+    pub(crate) fn get_genesis_time_ms(&self) -> u64 {
+        self.genesis_time_ms
     }
 
     pub(crate) fn set_prices(&self, parameters: &Parameters) {

@@ -243,7 +243,6 @@ fn history_reports_a_lapsed_deal_that_the_catalog_lists() {
 
 #[test]
 #[ignore = "waits for a term of 30 s to end"]
-#[should_panic(expected = "known issue: only the catalog knows of a lapsed deal")]
 fn history_reports_a_lapsed_deal_to_another_account() {
-    assert!(!is_history_complete_after_lapse(1), "known issue: only the catalog knows of a lapsed deal");
+    assert!(!is_history_complete_after_lapse(1));
 }
