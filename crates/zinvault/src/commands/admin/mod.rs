@@ -8,6 +8,7 @@ mod operator;
 mod parameters;
 mod signatures;
 mod treasury;
+mod treasury_submission;
 mod unlisted_withdrawal;
 mod upgrade_data;
 mod withdraw;

@@ -8,7 +8,8 @@ use zinvault_ledger::withholding::{Order, OrderKind, WithholdingRecord};
 
 use super::ConfigArguments;
 use super::signatures::{SignArguments, SubmitArguments};
-use crate::commands::client::withholding::{ReasonArguments, describe_order};
+use super::treasury_submission::submit_order;
+use crate::commands::client::withholding::ReasonArguments;
 use crate::output::Output;
 use crate::process::run_async;
 
@@ -56,10 +57,9 @@ pub fn run(command: Command, output: Output) -> Result<()> {
         Command::Withhold(arguments) => sign_order(OrderKind::Withhold, arguments, output),
         Command::Reinstate(arguments) => sign_order(OrderKind::Reinstate, arguments, output),
         Command::Submit(arguments) => {
-            let (order, signers) = arguments.combine_signatures()?;
-            run_async(arguments.config.run_with_client(async |client, _| {
-                let (fields, text) = describe_order(client, client.submit_order(order, signers).await?).await;
-                output.print_result(&fields, text)
+            let signed_order = arguments.combine_signatures()?;
+            run_async(arguments.config.run_with_client(async |client, config| {
+                submit_order(client, config.data_dir.as_deref(), signed_order, output).await
             }))
         }
         Command::Status(config) => run_async(config.run_with_client(async |client, _| {
