@@ -15,7 +15,7 @@ use crate::attestation::{Attester, SealBatcher};
 use crate::audit::{Answers, Inventory, SpotCheckKind, SpotChecks, StandbyChecks};
 use crate::context::Context;
 use crate::ingest::{Ingest, IngestState};
-use crate::outbox::Outbox;
+use crate::outbox::RecordOutbox;
 use crate::sealing::Sealing;
 use crate::shard_signer::ShardSigner;
 use crate::{Action, Event, Signer};
@@ -50,7 +50,7 @@ pub struct Holder {
     answers: Answers,
     inventory: Inventory,
     shard_signer: ShardSigner,
-    outbox: Outbox,
+    outbox: RecordOutbox,
 }
 
 impl Holder {
@@ -85,7 +85,7 @@ impl Holder {
             answers: Answers::default(),
             inventory: Inventory::default(),
             shard_signer: ShardSigner::default(),
-            outbox: Outbox::default(),
+            outbox: RecordOutbox::default(),
             context,
         }
     }
@@ -241,7 +241,7 @@ impl Holder {
 }
 
 /// Tells the ledger when the operator can take no more replicas, when it can again, and at what rate.
-pub(crate) fn report_disk_status(context: &Context, outbox: &mut Outbox) {
+pub(crate) fn report_disk_status(context: &Context, outbox: &mut RecordOutbox) {
     let Some(operator) = context.tip().get_operator(&context.operator_id).filter(|_| context.view.is_synced()) else {
         return;
     };

@@ -25,11 +25,11 @@ struct PendingRecord {
 
 /// One operator's unfinished records.
 #[derive(Default)]
-pub(crate) struct Outbox {
+pub(crate) struct RecordOutbox {
     records: Vec<PendingRecord>,
 }
 
-impl Outbox {
+impl RecordOutbox {
     /// Adds `action` unless an equal one is pending, and returns whether it did. [`Self::advance`] signs it.
     pub fn push_record(&mut self, action: OperatorAction) -> bool {
         let is_demand = |action: &OperatorAction| matches!(action, OperatorAction::DemandAudit(_));

@@ -8,7 +8,7 @@ use zinvault_seal::Hash;
 
 use crate::Action;
 use crate::context::Context;
-use crate::outbox::Outbox;
+use crate::outbox::RecordOutbox;
 
 /// Computes all shards of a group, and stages one of them.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -63,7 +63,7 @@ impl ShardSigner {
         });
     }
 
-    pub fn advance(&mut self, context: &mut Context, outbox: &mut Outbox) {
+    pub fn advance(&mut self, context: &mut Context, outbox: &mut RecordOutbox) {
         let view = context.view.clone();
         let open_assignment = view.tip.state.forming_groups().iter().find_map(|group| {
             let index = group.find_signer_index(&context.operator_id)?;

@@ -12,7 +12,7 @@ use crate::faults::FaultConfig;
 /// A handshake takes three round trips, and a link may have a delay of 2 s.
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
 
-/// What [`crate::Network::start`] needs.
+/// What [`crate::PeerNetwork::start`] needs.
 #[derive(Debug, Clone)]
 pub struct NetworkConfig {
     /// Nodes of different networks fail the handshake.

@@ -1,6 +1,6 @@
 //! Authenticated, encrypted connections between nodes (libp2p: TCP, Noise, Yamux). Payloads are opaque bytes.
 //!
-//! [`Network`] offers three kinds of traffic:
+//! [`PeerNetwork`] offers three kinds of traffic:
 //!
 //! - gossip, which is relayed only after the application's [`Verdict`];
 //! - direct messages, which cost one link delay and may be lost;
@@ -34,4 +34,4 @@ pub use config::NetworkConfig;
 pub use gossip::{GossipValidation, Topic, Verdict};
 pub use link::LINK_REVISION;
 pub use message::*;
-pub use network::{Network, NetworkStatistics, StartError};
+pub use network::{NetworkStatistics, PeerNetwork, StartError};

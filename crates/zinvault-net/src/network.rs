@@ -132,14 +132,14 @@ impl Shared {
 
 /// A handle to this node's connections. Peers are named by their transport key.
 #[derive(Clone)]
-pub struct Network {
+pub struct PeerNetwork {
     shared: Arc<Shared>,
     commands: mpsc::Sender<Command>,
     local_key: PublicKey,
     listen_address: SocketAddr,
 }
 
-impl Network {
+impl PeerNetwork {
     /// Opens the listening socket. Spawn the returned future, which serves the connections on threads of their own
     /// until it or the last handle is dropped.
     pub fn start(

@@ -9,16 +9,16 @@ use zinvault_ledger::crypto::Keyring;
 use zinvault_ledger::genesis::Genesis;
 use zinvault_ledger::ids::{NetworkId, OperatorId};
 use zinvault_ledger::parameters::Parameters;
-use zinvault_net::Network;
+use zinvault_net::PeerNetwork;
 use zinvault_store::StoreError;
 use zinvault_store::chain::ChainStore;
 use zinvault_store::replica::ReplicaStore;
 use zinvault_store::staging::StagingStore;
 use zinvault_wire::{ErrorCode, WireError};
 
-use crate::catalog::Catalog;
 use crate::chain_handle::ChainHandle;
 use crate::config::NodeConfig;
+use crate::file_locator::FileLocator;
 use crate::metrics::Metrics;
 use crate::tasks::Supervisor;
 
@@ -30,12 +30,12 @@ pub struct NodeContext {
     pub keyring: Keyring,
     /// `None` on an observer. The ledger may not list this operator yet.
     pub operator_id: Option<OperatorId>,
-    pub network: Network,
+    pub network: PeerNetwork,
     pub chain: ChainHandle,
     /// Has every final block of a view by the time the view is published, except those that a snapshot skipped.
     pub chain_store: Arc<ChainStore>,
     pub replicas: Arc<ReplicaStore>,
-    pub catalog: Catalog,
+    pub file_locator: FileLocator,
     pub staging: StagingStore,
     pub metrics: Metrics,
     /// Cancelled when the node is told to stop, which it does after its accepted uploads.

@@ -3,7 +3,6 @@
 //! [`Node::start`] builds one [`NodeContext`] and hands it to each service in `services.rs`.
 
 mod audit;
-mod catalog;
 pub mod chain;
 mod chain_handle;
 pub mod config;
@@ -12,6 +11,7 @@ mod data_directory;
 pub mod data_upgrade;
 mod disk_health;
 pub mod emulated_slowness;
+mod file_locator;
 mod handover;
 mod holder_driver;
 mod holder_handle;

@@ -12,14 +12,14 @@ use zinvault_http::bind_listener;
 use zinvault_ledger::genesis::Genesis;
 use zinvault_ledger::ids::{NetworkId, OperatorId};
 use zinvault_net::bandwidth::Direction;
-use zinvault_net::{Network, NetworkConfig, Topic};
+use zinvault_net::{NetworkConfig, PeerNetwork, Topic};
 use zinvault_store::chain::ChainStore;
 use zinvault_store::replica::{DEFAULT_CACHE_BYTES, ReplicaStoreConfig};
 use zinvault_store::staging::StagingStore;
 
-use crate::catalog::Catalog;
 use crate::config::{BandwidthConfig, NodeConfig, Role};
 use crate::data_directory::{lock_data_directory, open_own_replicas};
+use crate::file_locator::FileLocator;
 use crate::http::serve_http;
 use crate::keys::check_mark_directory;
 use crate::metrics::Metrics;
@@ -46,7 +46,8 @@ impl Node {
         let locks = [lock_data_directory(&config.data_dir, &mount_record_path)?, lock_key_file(&config.key_file)?];
         let bind = |address| bind_listener(address).with_context(|| format!("cannot listen for HTTP on {address}"));
         let (listener, private_listener) = (bind(config.http_listen)?, config.private_listen.map(bind).transpose()?);
-        let (network, network_service) = Network::start(build_network_config(&config, &genesis, network_id), &keyring)?;
+        let (network, network_service) =
+            PeerNetwork::start(build_network_config(&config, &genesis, network_id), &keyring)?;
         let BandwidthConfig { send_bytes_per_second, receive_bytes_per_second } = config.bandwidth;
         for (direction, limit) in
             [(Direction::Outbound, send_bytes_per_second), (Direction::Inbound, receive_bytes_per_second)]
@@ -72,7 +73,7 @@ impl Node {
         let retained_block_count = (!config.storage.archive).then_some(config.storage.retained_block_count.get());
         let (chain_store, stored_chain) = ChainStore::open(&config.chain_directory(), &genesis, retained_block_count)?;
         let (chain, restored_chain) = chain::restore_chain(&config, &genesis, &keyring, &chain_store, stored_chain)?;
-        let catalog = Catalog::open(&config.data_dir, replicas.clone(), &genesis)?;
+        let file_locator = FileLocator::open(&config.data_dir, replicas.clone(), &genesis)?;
         let shutdown = CancellationToken::new();
         let context = Arc::new(NodeContext {
             staging: StagingStore::open(&config.data_dir.join("staging"))?,
@@ -86,7 +87,7 @@ impl Node {
             chain,
             chain_store: Arc::new(chain_store),
             replicas,
-            catalog,
+            file_locator,
             metrics: Metrics::default(),
             shutdown: shutdown.clone(),
             disk_health: Default::default(),

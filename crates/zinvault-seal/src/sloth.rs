@@ -6,12 +6,12 @@
 use std::ops::Range;
 
 use crate::field::vector::{MAX_LANE_COUNT, Vector, read_rows, write_rows};
-use crate::field::{Batch, Elements, Kernel, PRIME_OFFSET, WORD_COUNT, Word, join_limbs, split_word, square_limbs};
+use crate::field::{Elements, Kernel, PRIME_OFFSET, WORD_COUNT, Word, WordBatch, join_limbs, split_word, square_limbs};
 use crate::{CHUNK_LENGTH, Chunk};
 
-const ZERO_BATCH: Batch = [[0; 32]; WORD_COUNT];
+const ZERO_BATCH: WordBatch = [[0; 32]; WORD_COUNT];
 const PRIME_LOW_LIMB: u64 = PRIME_OFFSET.wrapping_neg();
-const _: () = assert!(size_of::<Batch>() == CHUNK_LENGTH);
+const _: () = assert!(size_of::<WordBatch>() == CHUNK_LENGTH);
 
 /// Encodes each of `chunks` under the key at the same index of `chunk_keys`.
 ///
@@ -36,7 +36,7 @@ pub(crate) fn encode_chunks(kernel: &Kernel, chunks: &mut [&mut Chunk], chunk_ke
 
 /// Reverses [`encode_chunks`] for one chunk. Its words are independent in this direction, so it fills the lanes alone.
 pub(crate) fn decode_chunk(kernel: &Kernel, chunk: &mut Chunk, chunk_key: &Word, rounds: u32) {
-    let words: &mut Batch = chunk.as_chunks_mut().0.try_into().expect("a chunk has WORD_COUNT words");
+    let words: &mut WordBatch = chunk.as_chunks_mut().0.try_into().expect("a chunk has WORD_COUNT words");
     for round in (0..rounds).rev() {
         kernel.decode_batch(words);
         words[0] = xor_words(&words[0], if round == 0 { chunk_key } else { &words[WORD_COUNT - 1] });
@@ -45,7 +45,7 @@ pub(crate) fn decode_chunk(kernel: &Kernel, chunk: &mut Chunk, chunk_key: &Word,
 
 /// Reverses one round, except for the first word's feedback. Each kernel compiles it with its own target features.
 #[inline(always)]
-pub(crate) fn decode_batch<E: Elements>(words: &mut Batch) {
+pub(crate) fn decode_batch<E: Elements>(words: &mut WordBatch) {
     let mut first_feedback = [[0; 32]; MAX_LANE_COUNT];
     first_feedback[1..E::LANE_COUNT].copy_from_slice(&words[..E::LANE_COUNT - 1]);
     for start in (0..WORD_COUNT / E::LANE_COUNT).rev().map(|index| index * E::LANE_COUNT) {
@@ -82,7 +82,7 @@ fn decode_common_words<E: Elements>(outputs: &[Word], feedback: &[Word]) -> Opti
 
 #[cold]
 #[inline(never)]
-fn decode_any_words(words: &mut Batch, indices: Range<usize>) {
+fn decode_any_words(words: &mut WordBatch, indices: Range<usize>) {
     for index in indices.rev() {
         words[index] = xor_words(&compute_preimage(&words[index]), words[..index].last().unwrap_or(&[0; 32]));
     }
@@ -216,7 +216,7 @@ mod tests {
     /// One rare word sends its whole vector to the general path, so each is also decoded among common ones.
     #[test]
     fn every_kernel_detects_an_edge_value_in_any_lane() {
-        let common_words: Batch = generate_bytes(3, CHUNK_LENGTH).as_chunks().0.try_into().unwrap();
+        let common_words: WordBatch = generate_bytes(3, CHUNK_LENGTH).as_chunks().0.try_into().unwrap();
         for (value, index) in list_edge_values().iter().zip((1..WORD_COUNT).cycle()) {
             let expected = xor_words(&convert_to_word(&decode_reference_word(value)), &common_words[index - 1]);
             for kernel in Kernel::list_supported() {

@@ -15,7 +15,7 @@ use zinvault_ledger::ids::{Height, REPLICA_COUNT};
 use crate::actors::{LAST_FILER_WINDOW_MS, Load};
 use crate::config::WorldConfig;
 use crate::report::{Metrics, Property};
-use crate::world::{Network, NodeIndex};
+use crate::world::{NodeIndex, SimulatedNetwork};
 
 const STEP_MS: u64 = 20;
 /// The lag behind the schedule, in block intervals, that halves the difficulty.
@@ -48,7 +48,7 @@ struct Block {
 struct Baseline<'a> {
     config: &'a WorldConfig,
     conditions: &'a Conditions,
-    network: Network,
+    network: SimulatedNetwork,
     /// The sealed bytes per block at which the peak load keeps the schedule.
     initial_difficulty: f64,
     blocks: Vec<Block>,
@@ -156,7 +156,7 @@ impl Baseline<'_> {
 /// Runs plain EPoW under `load`. The difficulty starts out right for the first busy phase, and time starts with it.
 pub fn run_baseline(config: &WorldConfig, load: &Load, conditions: &Conditions) -> Metrics {
     let mut random = ChaCha8Rng::seed_from_u64(config.seed);
-    let mut network = Network::new(config, &mut random);
+    let mut network = SimulatedNetwork::new(config, &mut random);
     network.rebuild_overlay(&vec![true; config.node_count], &mut random);
     let to_sealing_rate = |uploads_per_minute| uploads_per_minute * load.mean_file_bytes * REPLICA_COUNT as u64 / 60;
     let phases = load.phases.iter().skip_while(|(_, rate)| *rate == 0);

@@ -65,7 +65,7 @@ fn list_link_cases() -> Vec<Case> {
 }
 
 fn encode_frames(frames: Vec<(u64, Bytes)>) -> Vec<u8> {
-    let (outbox, receiver) = frame::Outbox::new();
+    let (outbox, receiver) = frame::FrameOutbox::new();
     assert!(frames.into_iter().all(|(tag, body)| outbox.try_push(tag, body)), "the outbox is full");
     drop(outbox);
     let mut stream = Vec::new();

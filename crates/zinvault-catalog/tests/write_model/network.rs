@@ -29,7 +29,7 @@ pub struct Part<T> {
 }
 
 #[derive(Clone, Default, Hash)]
-pub struct Network {
+pub struct ModelNetwork {
     pub unsaved_entries: Vec<UnsavedEntry>,
     /// All that the log has ever had. A reader uses only those from `start_position` on.
     pub locations: Vec<Part<Vec<Rc<Entry>>>>,
@@ -58,7 +58,7 @@ fn apply_location(state: &mut CatalogState, location: usize, entries: &[Rc<Entry
     }
 }
 
-impl Network {
+impl ModelNetwork {
     pub fn create_part<T>(&self, content: T) -> Part<T> {
         Part { content, epoch: self.epoch, is_expired: false, is_unreachable: false }
     }

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use zinvault_catalog::replay::WriteId;
 
 use crate::monitor::{Configuration, Monitor, WriteSet};
-use crate::network::{Answer, Lookup, Network, UnsavedEntry, find_current_version};
+use crate::network::{Answer, Lookup, ModelNetwork, UnsavedEntry, find_current_version};
 use crate::scenario::{Content, Faults, MAX_WRITE_COUNT, PATHS, Path, Rule, Scenario};
 use crate::writer::{Phase, WriteState};
 
@@ -78,7 +78,7 @@ pub enum Action {
 
 #[derive(Clone, Hash)]
 pub struct World {
-    pub network: Network,
+    pub network: ModelNetwork,
     pub writes: Vec<WriteState>,
     faults: Faults,
     session_ids: [u8; MAX_WRITE_COUNT],
@@ -99,7 +99,7 @@ fn spend_fault(remaining_count: &mut u8) -> bool {
 impl World {
     pub fn new(scenario: &Scenario) -> Self {
         Self {
-            network: Network::default(),
+            network: ModelNetwork::default(),
             writes: Vec::new(),
             faults: scenario.faults,
             session_ids: std::array::from_fn(|process_index| 16 * process_index as u8),

@@ -16,7 +16,7 @@ use zinvault_ledger::volume::Volume;
 
 use super::LightClient;
 use crate::ClientError;
-use crate::transport::{Batch, Batcher, CallError, Node};
+use crate::transport::{Batcher, CallError, Node, QueryBatch};
 use crate::wire::{ErrorCode, MAX_BATCH_LENGTH, StateAnchor, StateRequest, StateResponse, TransfersRequest, WireError};
 use crate::withholding::OrderReader;
 
@@ -77,7 +77,7 @@ impl StateReader {
     }
 }
 
-async fn read_accounts(light_client: Arc<LightClient>, batch: Batch<AccountId, AccountEntry>) {
+async fn read_accounts(light_client: Arc<LightClient>, batch: QueryBatch<AccountId, AccountEntry>) {
     let ids = list_distinct_keys(&batch);
     if let Err(error) = Box::pin(light_client.confirm_checkpoint()).await
         && !light_client.allows_unconfirmed_accounts.load(std::sync::atomic::Ordering::Relaxed)
@@ -90,7 +90,7 @@ async fn read_accounts(light_client: Arc<LightClient>, batch: Batch<AccountId, A
     send_results(batch, &ids, tokio::try_join!(result, light_client.refresh_prices()).map(|(accounts, ())| accounts));
 }
 
-async fn read_unconfirmed_accounts(light_client: Arc<LightClient>, batch: Batch<AccountId, AccountEntry>) {
+async fn read_unconfirmed_accounts(light_client: Arc<LightClient>, batch: QueryBatch<AccountId, AccountEntry>) {
     let (ids, known_block) = (list_distinct_keys(&batch), light_client.get_known_final_block().await);
     let request = StateRequest { account_ids: ids.clone(), ..StateRequest::default() };
     let near_nodes = light_client.directory.list_nearest_nodes(1);
@@ -109,7 +109,7 @@ fn verify_accounts(
     Ok(accounts.into_iter().map(|account| (origin, account)).collect())
 }
 
-async fn read_volumes(light_client: Arc<LightClient>, batch: Batch<VolumeId, Option<Volume>>) {
+async fn read_volumes(light_client: Arc<LightClient>, batch: QueryBatch<VolumeId, Option<Volume>>) {
     let ids = list_distinct_keys(&batch);
     let request = StateRequest { volume_ids: ids.clone(), ..StateRequest::default() };
     let result = light_client
@@ -117,12 +117,12 @@ async fn read_volumes(light_client: Arc<LightClient>, batch: Batch<VolumeId, Opt
     send_results(batch, &ids, result.await);
 }
 
-pub(crate) fn list_distinct_keys<K: Copy + Ord, V>(batch: &Batch<K, V>) -> Vec<K> {
+pub(crate) fn list_distinct_keys<K: Copy + Ord, V>(batch: &QueryBatch<K, V>) -> Vec<K> {
     batch.iter().map(|(key, _)| *key).collect::<BTreeSet<_>>().into_iter().collect()
 }
 
 pub(crate) fn send_results<K: Ord, V: Clone>(
-    batch: Batch<K, V>,
+    batch: QueryBatch<K, V>,
     sorted_keys: &[K],
     result: Result<Vec<V>, ClientError>,
 ) {

@@ -14,7 +14,7 @@ use super::holders::HolderQuery;
 use super::index::MIN_DISPUTE_TIMEOUT;
 use crate::ClientError;
 use crate::chain::{LightClient, Quorum, StateReader};
-use crate::transport::{Batch, CallError, Hedge, Node};
+use crate::transport::{CallError, Hedge, Node, QueryBatch};
 use crate::wire::{DealIndicesRequest, DealProofsRequest, MAX_BATCH_LENGTH};
 
 /// An operator's deal indices for each query of a batch.
@@ -24,7 +24,7 @@ type IndicesResponse = (Arc<Node>, Vec<Vec<u32>>);
 pub(super) async fn prove_deals(
     light_client: Arc<LightClient>,
     state: Arc<StateReader>,
-    batch: Batch<HolderQuery, Vec<DealEntry>>,
+    batch: QueryBatch<HolderQuery, Vec<DealEntry>>,
 ) {
     let request = DealIndicesRequest {
         min_height: batch.iter().map(|(item, _)| item.min_height).max().unwrap_or(0),

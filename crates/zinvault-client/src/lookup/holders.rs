@@ -15,7 +15,7 @@ use crate::chain::{ChainStatus, LightClient, ProofCache, StateReader};
 use crate::receipt::{Receipt, VolumeProof};
 use crate::term::has_most_of_term_left;
 use crate::time::get_current_time_ms;
-use crate::transport::{Batch, CallError, Hedge, Node};
+use crate::transport::{CallError, Hedge, Node, QueryBatch};
 use crate::wire::{
     ChainProofRequest, DealQuery, DealsRequest, DealsResponse, MAX_QUERY_DEALS, RecoverDealsRequest,
     RecoverStatusRequest, StoredDeal,
@@ -127,7 +127,7 @@ impl UnverifiedReceipt {
 pub(super) async fn query_holders(
     light_client: Arc<LightClient>,
     state: Arc<StateReader>,
-    batch: Batch<HolderQuery, VolumeDeals>,
+    batch: QueryBatch<HolderQuery, VolumeDeals>,
 ) {
     let mut batches_by_volume = BTreeMap::<_, Vec<_>>::new();
     for item in batch {
@@ -144,7 +144,7 @@ async fn query_volume(
     light_client: &LightClient,
     state: &StateReader,
     volume_id: VolumeId,
-    batch: Batch<HolderQuery, VolumeDeals>,
+    batch: QueryBatch<HolderQuery, VolumeDeals>,
 ) {
     let operator_ids: BTreeSet<_> = batch.iter().flat_map(|(item, _)| &item.operator_ids).copied().collect();
     let accepts_later_proofs = batch.iter().all(|(item, _)| item.accepts_later_proof);

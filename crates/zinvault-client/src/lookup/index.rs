@@ -8,7 +8,7 @@ use zinvault_ledger::ids::{FileId, Height, VolumeId};
 
 use crate::ClientError;
 use crate::chain::{LightClient, Quorum};
-use crate::transport::{Batch, CallError, Node};
+use crate::transport::{CallError, Node, QueryBatch};
 use crate::wire::{LookupRequest, MAX_FILE_VOLUMES, NEWEST_FILE_VOLUMES, VolumeLocation};
 
 /// One certificate can finalize several blocks, and the client may get it just before a healthy node does.
@@ -35,7 +35,7 @@ pub(super) struct FileVolumes {
     pub is_directory_outdated: bool,
 }
 
-pub(super) async fn query_indexes(light_client: Arc<LightClient>, batch: Batch<(FileId, Height), FileVolumes>) {
+pub(super) async fn query_indexes(light_client: Arc<LightClient>, batch: QueryBatch<(FileId, Height), FileVolumes>) {
     let request = &LookupRequest { file_ids: batch.iter().map(|((file_id, _), _)| *file_id).collect() };
     let min_height = batch.iter().map(|((_, min_height), _)| *min_height).max().unwrap_or(0);
     let retry_delay = light_client.network.time_unit() / 50;

@@ -17,7 +17,7 @@ use tokio::time::{Instant, timeout_at};
 use zinvault_ledger::ids::{FileId, Height, OperatorId};
 
 use crate::chain::{LightClient, Quorum};
-use crate::transport::{Batch, Batcher, Node};
+use crate::transport::{Batcher, Node, QueryBatch};
 use crate::wire::LookupRequest;
 
 /// Each draw selects an operator by weight. One that is drawn twice counts twice.
@@ -109,7 +109,7 @@ fn select_nodes(light_client: &LightClient, sample: &Mutex<Sample>, quorum: &Quo
 async fn query_sample(
     light_client: Arc<LightClient>,
     sample: Arc<Mutex<Sample>>,
-    batch: Batch<(FileId, Height), bool>,
+    batch: QueryBatch<(FileId, Height), bool>,
 ) {
     let nodes = select_nodes(&light_client, &sample, &light_client.resolve_quorum().await);
     let request = &LookupRequest { file_ids: batch.iter().map(|((file_id, _), _)| *file_id).collect() };

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use zinvault_ledger::ids::{FileId, OperatorId};
 
 use crate::chain::LightClient;
-use crate::transport::{Batch, CallError, Downlink, Node, TransferHedge, TransferTimers};
+use crate::transport::{CallError, Downlink, Node, QueryBatch, TransferHedge, TransferTimers};
 use crate::wire::LookupRequest;
 
 /// What a file in one volume with five copies adds to a response.
@@ -20,7 +20,7 @@ pub(super) async fn locate_files(
     light_client: Arc<LightClient>,
     downlink: Arc<Downlink>,
     timers: Arc<TransferTimers>,
-    batch: Batch<FileId, Vec<OperatorId>>,
+    batch: QueryBatch<FileId, Vec<OperatorId>>,
 ) {
     let request = &LookupRequest { file_ids: batch.iter().map(|(file_id, _)| *file_id).collect() };
     let reservation = downlink.reserve((LOCATION_LENGTH * batch.len()) as u64).await;

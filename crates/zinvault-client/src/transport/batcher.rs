@@ -17,7 +17,7 @@ const BURST_BATCH_COUNT: u32 = 6;
 const MAX_RUNNING_BATCHES: usize = 16;
 
 /// Queries, each with the channel for its result.
-pub(crate) type Batch<Q, R> = Vec<(Q, oneshot::Sender<Result<R, ClientError>>)>;
+pub(crate) type QueryBatch<Q, R> = Vec<(Q, oneshot::Sender<Result<R, ClientError>>)>;
 
 /// A queue of queries of type `Q` with results of type `R`. Its task ends when it is dropped.
 pub(crate) struct Batcher<Q, R> {
@@ -26,7 +26,7 @@ pub(crate) struct Batcher<Q, R> {
 
 impl<Q: Send + 'static, R: Send + 'static> Batcher<Q, R> {
     /// Spawns the task that passes batches to `handle_batch`.
-    pub fn spawn<F>(handle_batch: impl Fn(Batch<Q, R>) -> F + Send + 'static) -> Self
+    pub fn spawn<F>(handle_batch: impl Fn(QueryBatch<Q, R>) -> F + Send + 'static) -> Self
     where
         F: Future<Output = ()> + Send + 'static,
     {
@@ -36,7 +36,7 @@ impl<Q: Send + 'static, R: Send + 'static> Batcher<Q, R> {
     /// Like [`Self::spawn`], for batches that are costly. `get_interval` can lengthen the time between them.
     pub fn spawn_with_interval<F>(
         get_interval: impl Fn() -> Duration + Send + 'static,
-        handle_batch: impl Fn(Batch<Q, R>) -> F + Send + 'static,
+        handle_batch: impl Fn(QueryBatch<Q, R>) -> F + Send + 'static,
     ) -> Self
     where
         F: Future<Output = ()> + Send + 'static,
@@ -84,7 +84,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn occasional_queries_do_not_wait_and_constant_ones_keep_the_interval() {
-        let batcher = Batcher::spawn(|batch: Batch<(), ()>| async {
+        let batcher = Batcher::spawn(|batch: QueryBatch<(), ()>| async {
             batch.into_iter().for_each(|(_, it)| drop(it.send(Ok(()))))
         });
         let start_time = Instant::now();

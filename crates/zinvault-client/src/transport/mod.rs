@@ -14,7 +14,7 @@ mod progress;
 mod transfer_hedge;
 mod upload_groups;
 
-pub(crate) use batcher::{Batch, Batcher};
+pub(crate) use batcher::{Batcher, QueryBatch};
 pub(crate) use directory::{Directory, OperatorUrls, sort_by_latency};
 pub(crate) use downlink::{Downlink, Reservation};
 pub(crate) use hedge::{Hedge, HedgeDelay};

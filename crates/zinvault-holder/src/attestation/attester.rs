@@ -21,7 +21,7 @@ use super::{AppendCheck, PresealCheck, RootExtension, SealBatcher, get_check_tim
 use crate::Action;
 use crate::audit::{CheckFailure, SpotCheck, SpotCheckKind};
 use crate::context::Context;
-use crate::outbox::Outbox;
+use crate::outbox::RecordOutbox;
 
 /// Announcements are ignored while this many versions of the replica have not passed. Records are still checked.
 const MAX_UNPASSED_VERSIONS: usize = 16;
@@ -240,7 +240,7 @@ impl Attester {
     }
 
     /// Starts the checks that are due, and hands on the resulting attestations and fraud proofs.
-    pub fn advance(&mut self, context: &mut Context, outbox: &mut Outbox, batcher: &mut SealBatcher) {
+    pub fn advance(&mut self, context: &mut Context, outbox: &mut RecordOutbox, batcher: &mut SealBatcher) {
         let (view, own_id) = (context.view.clone(), context.operator_id);
         let state = &view.tip.state;
         self.candidates.retain(|&key, candidates| {

@@ -9,7 +9,7 @@ use zinvault_ledger::records::OperatorAction;
 use super::Inventory;
 use crate::Action;
 use crate::context::Context;
-use crate::outbox::Outbox;
+use crate::outbox::RecordOutbox;
 
 /// The scans that read the disk at a time, and separately the answers to demands, which never wait behind a scan.
 const ANSWER_CONCURRENCY: usize = 2;
@@ -35,7 +35,7 @@ impl Answers {
     pub fn handle_result(
         &mut self,
         context: &Context,
-        outbox: &mut Outbox,
+        outbox: &mut RecordOutbox,
         inventory: &mut Inventory,
         obligation_id: ObligationId,
         result: Result<OperatorAction, String>,
@@ -56,7 +56,7 @@ impl Answers {
         self.needs_planning = true;
     }
 
-    pub fn advance(&mut self, context: &mut Context, outbox: &Outbox) {
+    pub fn advance(&mut self, context: &mut Context, outbox: &RecordOutbox) {
         let due_retry_count = self.retry_times_ms.extract_if(.., |_, time_ms| context.is_due(*time_ms)).count();
         if !std::mem::take(&mut self.needs_planning) && due_retry_count == 0 {
             return;

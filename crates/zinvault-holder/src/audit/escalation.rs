@@ -14,7 +14,7 @@ use zinvault_ledger::records::OperatorAction;
 use super::SpotCheck;
 use super::spot_checks::{ReplicaKey, find_checkable_replica};
 use crate::context::Context;
-use crate::outbox::Outbox;
+use crate::outbox::RecordOutbox;
 
 /// The consecutive failures, each after a new heartbeat, that lead to a demand. One can be a check that was under way
 /// when the holder returned.
@@ -76,7 +76,7 @@ impl Escalation {
     }
 
     /// Requests heartbeats at most once a time unit. Each checker names other suspects, so a few records cover all.
-    pub fn advance(&mut self, context: &Context, outbox: &mut Outbox, rng: &mut impl Rng) {
+    pub fn advance(&mut self, context: &Context, outbox: &mut RecordOutbox, rng: &mut impl Rng) {
         if context.now_ms < self.next_request_ms {
             return;
         }

@@ -13,7 +13,7 @@ use zinvault_seal::Hash;
 
 use crate::Action;
 use crate::context::Context;
-use crate::outbox::Outbox;
+use crate::outbox::RecordOutbox;
 
 #[derive(Default)]
 pub(crate) struct Inventory {
@@ -59,7 +59,7 @@ impl Inventory {
     pub fn handle_result(
         &mut self,
         context: &Context,
-        outbox: &mut Outbox,
+        outbox: &mut RecordOutbox,
         missing_versions: Vec<(VolumeId, ReplicaVersion)>,
     ) {
         self.is_searching = false;
@@ -85,7 +85,7 @@ impl Inventory {
         }
     }
 
-    pub fn report_unusable_copies(&mut self, context: &Context, outbox: &mut Outbox) {
+    pub fn report_unusable_copies(&mut self, context: &Context, outbox: &mut RecordOutbox) {
         if !std::mem::take(&mut self.needs_reports) {
             return;
         }

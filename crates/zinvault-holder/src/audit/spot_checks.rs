@@ -18,7 +18,7 @@ use zinvault_seal::merkle::compute_root_before;
 use super::escalation::Escalation;
 use crate::Action;
 use crate::context::Context;
-use crate::outbox::Outbox;
+use crate::outbox::RecordOutbox;
 
 /// The samples of a routine check.
 const ROUTINE_SAMPLE_COUNT: u64 = 2;
@@ -144,7 +144,7 @@ impl SpotChecks {
     }
 
     /// Starts the routine checks that are due.
-    pub fn advance(&mut self, context: &mut Context, outbox: &mut Outbox) {
+    pub fn advance(&mut self, context: &mut Context, outbox: &mut RecordOutbox) {
         if !context.is_due(self.next_step_ms) {
             return;
         }
@@ -178,7 +178,7 @@ impl SpotChecks {
     pub fn handle_result(
         &mut self,
         context: &Context,
-        outbox: &mut Outbox,
+        outbox: &mut RecordOutbox,
         check: &SpotCheck,
         result: Result<(), CheckFailure>,
     ) {

@@ -12,7 +12,7 @@ use super::spot_checks::sample_positions;
 use super::{CheckFailure, SpotCheck, SpotCheckKind};
 use crate::Action;
 use crate::context::Context;
-use crate::outbox::Outbox;
+use crate::outbox::RecordOutbox;
 
 /// The samples among the chunks that are new since the last passed check.
 const NEW_CHUNK_SAMPLE_COUNT: u64 = 14;
@@ -103,7 +103,7 @@ impl StandbyChecks {
     pub fn handle_result(
         &mut self,
         context: &Context,
-        outbox: &mut Outbox,
+        outbox: &mut RecordOutbox,
         check: SpotCheck,
         result: Result<(), CheckFailure>,
     ) {

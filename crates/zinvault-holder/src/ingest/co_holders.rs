@@ -12,7 +12,7 @@ use super::co_holder_probes::{CoHolderProbes, Findings};
 use super::slow_disk::SlowDisk;
 use crate::context::Context;
 use crate::holder::report_disk_status;
-use crate::outbox::Outbox;
+use crate::outbox::RecordOutbox;
 
 /// A co-holder is avoided for a time unit after a failure. Consecutive failures double that up to this many times.
 const MAX_BACKOFF_DOUBLINGS: u32 = 3;
@@ -92,7 +92,7 @@ impl CoHolders {
     }
 
     /// Probes the other sealers, and reports those that are silent or slow to the ledger.
-    pub fn advance(&mut self, context: &mut Context, outbox: &mut Outbox) {
+    pub fn advance(&mut self, context: &mut Context, outbox: &mut RecordOutbox) {
         let Findings { failed_sealers, certain_ids } = self.probes.advance(context);
         for (volume_id, sealer_id) in failed_sealers.into_iter().filter(|_| context.tip().rules().releases_on_reports) {
             if let Some(volume) = context.tip().get_volume(volume_id) {
@@ -122,7 +122,13 @@ impl CoHolders {
         }
     }
 
-    fn report_failed_sealer(&mut self, context: &Context, outbox: &mut Outbox, volume: &Volume, sealer_id: OperatorId) {
+    fn report_failed_sealer(
+        &mut self,
+        context: &Context,
+        outbox: &mut RecordOutbox,
+        volume: &Volume,
+        sealer_id: OperatorId,
+    ) {
         let (timestamp_ms, volume_id) = (context.tip().timestamp_ms(), volume.id);
         self.report_expiries_ms.retain(|_, expiry_ms| timestamp_ms < *expiry_ms);
         if volume.takes_failure_reports()

@@ -21,7 +21,7 @@ use super::{
 use crate::Action;
 use crate::batching::compute_batch_interval_ms;
 use crate::context::Context;
-use crate::outbox::Outbox;
+use crate::outbox::RecordOutbox;
 
 /// The most file bytes in one request to a co-holder.
 const MAX_GROUP_BYTES: u64 = 7 << 20;
@@ -148,7 +148,7 @@ impl Ingest<'_> {
         }
     }
 
-    pub(crate) fn advance(&mut self, outbox: &mut Outbox) {
+    pub(crate) fn advance(&mut self, outbox: &mut RecordOutbox) {
         self.state.reservations.update_for_tip(self.context);
         self.state.co_holders.probes.set_owed_offers(self.state.replications.list_owed_offers());
         self.state.co_holders.advance(self.context, outbox);

@@ -9,7 +9,7 @@ use rand::{Rng, SeedableRng};
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, sleep_until};
 use zinvault_ledger::crypto::PublicKey;
-use zinvault_net::{Network, Protocol};
+use zinvault_net::{PeerNetwork, Protocol};
 
 use crate::measure::{read_cpu_time, round_figure, summarize_durations};
 use crate::server::SEGMENT_LENGTH;
@@ -62,7 +62,7 @@ pub async fn run_scenarios(address: SocketAddr, delay_ms: Option<u64>) -> anyhow
 }
 
 struct Client {
-    network: Network,
+    network: PeerNetwork,
     peer: PublicKey,
 }
 

@@ -20,7 +20,7 @@ use tokio_util::task::AbortOnDropHandle;
 use zinvault_ledger::Hash;
 use zinvault_ledger::crypto::{Keyring, PublicKey};
 use zinvault_net::faults::FaultConfig;
-use zinvault_net::{Network, NetworkConfig, Topic};
+use zinvault_net::{NetworkConfig, PeerNetwork, Topic};
 
 /// Clients have the indices below it, and servers those from it on.
 const FIRST_SERVER_INDEX: u32 = 16;
@@ -97,7 +97,7 @@ fn start_node(
     listen_address: SocketAddr,
     peer_address: SocketAddr,
     delay_ms: Option<u64>,
-) -> anyhow::Result<(Network, AbortOnDropHandle<()>)> {
+) -> anyhow::Result<(PeerNetwork, AbortOnDropHandle<()>)> {
     let config = NetworkConfig {
         network_id: Hash::ZERO,
         listen_address,
@@ -115,6 +115,6 @@ fn start_node(
             ..FaultConfig::default()
         }),
     };
-    let (network, service) = Network::start(config, &build_keyring(index))?;
+    let (network, service) = PeerNetwork::start(config, &build_keyring(index))?;
     Ok((network, AbortOnDropHandle::new(tokio::spawn(service))))
 }

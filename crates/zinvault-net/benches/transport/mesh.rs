@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use serde_json::json;
 use tokio::time::{interval, sleep};
 use zinvault_ledger::crypto::PublicKey;
-use zinvault_net::{Network, Topic};
+use zinvault_net::{PeerNetwork, Topic};
 
 use crate::measure::{read_cpu_time, read_resident_kib, round_figure, summarize_durations};
 use crate::{FIRST_SERVER_INDEX, get_key, start_node};
@@ -55,7 +55,7 @@ async fn measure_cpu<T>(task: impl Future<Output = T>) -> (T, Duration) {
 }
 
 /// Sends 200 bytes to `fanout` peers at each tick, and returns the round trips of their echoes.
-async fn exchange_messages(network: &Network, peers: &[PublicKey], fanout: usize) -> Vec<Duration> {
+async fn exchange_messages(network: &PeerNetwork, peers: &[PublicKey], fanout: usize) -> Vec<Duration> {
     let (started_at, mut timer, mut round_trips) = (Instant::now(), interval(TICK_INTERVAL), Vec::new());
     let mut peers = peers.iter().cycle();
     while started_at.elapsed() < PHASE_DURATION {
@@ -75,7 +75,7 @@ async fn exchange_messages(network: &Network, peers: &[PublicKey], fanout: usize
 }
 
 /// Publishes 200 bytes every tenth tick, and returns how often.
-async fn publish_messages(network: &Network) -> usize {
+async fn publish_messages(network: &PeerNetwork) -> usize {
     let (count, mut timer) =
         (PHASE_DURATION.div_duration_f64(10 * TICK_INTERVAL) as usize, interval(10 * TICK_INTERVAL));
     for sequence in 0..count {

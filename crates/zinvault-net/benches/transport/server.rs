@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use bytes::Bytes;
-use zinvault_net::{Network, Protocol, Topic, Verdict};
+use zinvault_net::{PeerNetwork, Protocol, Topic, Verdict};
 
 use crate::measure::read_cpu_time;
 use crate::{FIRST_SERVER_INDEX, get_key, start_node};
@@ -25,7 +25,7 @@ pub async fn run_servers(listen: SocketAddr, count: u32, delay_ms: Option<u64>) 
 }
 
 /// Echoes direct messages, acknowledges `Ingest`, and answers `Replica` with a segment and `Index` with the CPU time.
-async fn answer_client(network: Network) {
+async fn answer_client(network: PeerNetwork) {
     let segment = Bytes::from(vec![1; SEGMENT_LENGTH]);
     loop {
         tokio::select! {

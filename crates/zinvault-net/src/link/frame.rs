@@ -28,12 +28,12 @@ pub(super) type FrameSender = mpsc::UnboundedSender<QueuedFrame>;
 pub(super) type FrameReceiver = mpsc::UnboundedReceiver<QueuedFrame>;
 
 /// The sending end of a frame queue that is bounded in bytes.
-pub(super) struct Outbox {
+pub(super) struct FrameOutbox {
     pub frames: FrameSender,
     capacity: Arc<Semaphore>,
 }
 
-impl Outbox {
+impl FrameOutbox {
     pub fn new() -> (Self, FrameReceiver) {
         let (frames, receiver) = mpsc::unbounded_channel();
         (Self { frames, capacity: Arc::new(Semaphore::new(OUTBOX_CAPACITY_BYTES)) }, receiver)
@@ -103,7 +103,7 @@ mod tests {
     async fn frames_round_trip_on_both_sides_of_the_coalescing_length() {
         let lengths = [0, 1, COALESCE_LENGTH - 40, 5, COALESCE_LENGTH - HEADER_LENGTH, 3 * COALESCE_LENGTH, 0];
         let make_body = |length: usize| (0..length).map(|index| (index % 251) as u8).collect::<Bytes>();
-        let (outbox, frames) = Outbox::new();
+        let (outbox, frames) = FrameOutbox::new();
         assert!(lengths.iter().all(|&length| outbox.try_push(length as u64, make_body(length))));
         drop(outbox);
         let mut written = Vec::new();

@@ -42,7 +42,7 @@ use crate::{Protocol, RequestError};
 use control::MESSAGE_TAG;
 use control_message::Heartbeat;
 use data::DataChannel;
-use frame::Outbox;
+use frame::FrameOutbox;
 use handler::StreamRequest;
 use request_server::RequestServer;
 use requester::Requester;
@@ -62,8 +62,8 @@ pub(crate) struct Link {
     pub connection_id: ConnectionId,
     shared: Arc<Shared>,
     stream_requests: mpsc::UnboundedSender<StreamRequest>,
-    control_outbox: OnceLock<Outbox>,
-    bulk_outbox: OnceLock<Outbox>,
+    control_outbox: OnceLock<FrameOutbox>,
+    bulk_outbox: OnceLock<FrameOutbox>,
     requesters: [OnceLock<Arc<Requester>>; Protocol::ALL.len()],
     request_servers: [OnceLock<Arc<RequestServer>>; Protocol::ALL.len()],
     data: DataChannel,
@@ -125,8 +125,8 @@ impl Link {
     }
 
     /// Opens a one-way stream in the background, and returns its queue.
-    fn open_outbox(self: &Arc<Self>, kind: u8) -> Outbox {
-        let (outbox, frames) = Outbox::new();
+    fn open_outbox(self: &Arc<Self>, kind: u8) -> FrameOutbox {
+        let (outbox, frames) = FrameOutbox::new();
         let link = self.clone();
         self.spawn_task(async move { frame::write_frames(link.open_stream(kind).await?, frames).await });
         outbox

@@ -14,13 +14,13 @@ use tokio::sync::{Semaphore, oneshot};
 
 use super::Link;
 use super::data::{FrameKind, MAX_SHORT_FRAME_LENGTH};
-use super::frame::{FrameReceiver, Outbox, compute_cost, read_frame, write_frames};
+use super::frame::{FrameOutbox, FrameReceiver, compute_cost, read_frame, write_frames};
 use super::request_server::{REFUSED_FLAG, REQUEST_WINDOW_BYTES};
 use crate::{Protocol, RequestError};
 
 pub(super) struct Requester {
     protocol: Protocol,
-    outbox: Outbox,
+    outbox: FrameOutbox,
     /// The part of [`REQUEST_WINDOW_BYTES`] that no unanswered long request occupies.
     window: Semaphore,
     next_request_id: AtomicU64,
@@ -39,7 +39,7 @@ impl Drop for PendingRequest<'_> {
 impl Requester {
     /// Opens the stream for `protocol` in the background.
     pub fn start(link: &Arc<Link>, protocol: Protocol) -> Arc<Self> {
-        let (outbox, frames) = Outbox::new();
+        let (outbox, frames) = FrameOutbox::new();
         let requester = Arc::new(Self {
             protocol,
             outbox,

@@ -34,7 +34,7 @@ use dialer::Dialer;
 /// Both sides may dial at once, and again after a restart that left the old connections half open.
 const MAX_CONNECTIONS_PER_PEER: u32 = 4;
 
-/// What a [`crate::Network`] handle asks of the service.
+/// What a [`crate::PeerNetwork`] handle asks of the service.
 pub(crate) enum Command {
     Publish(Topic, Vec<u8>),
     Connect(PublicKey, Option<LinkWaiter>),

@@ -13,7 +13,7 @@ use zinvault_ledger::Hash;
 use zinvault_ledger::crypto::{Keyring, PublicKey};
 use zinvault_net::faults::{FaultConfig, Partition};
 use zinvault_net::{
-    MAX_BODY_LENGTH, MAX_GOSSIP_LENGTH, Network, NetworkConfig, Protocol, RequestError, Topic, Verdict,
+    MAX_BODY_LENGTH, MAX_GOSSIP_LENGTH, NetworkConfig, PeerNetwork, Protocol, RequestError, Topic, Verdict,
 };
 
 const TIMEOUT: Duration = Duration::from_secs(30);
@@ -24,7 +24,7 @@ thread_local! {
 }
 
 struct TestNode {
-    network: Network,
+    network: PeerNetwork,
     key: PublicKey,
     _tasks: [AbortOnDropHandle<()>; 2],
 }
@@ -46,7 +46,7 @@ fn make_config() -> NetworkConfig {
 
 /// Starts a node that echoes `Replica` requests, and refuses empty ones.
 fn start_node(index: u8, config: NetworkConfig) -> TestNode {
-    let (network, service) = Network::start(config, &Keyring::from_seed(&[index; 32])).unwrap();
+    let (network, service) = PeerNetwork::start(config, &Keyring::from_seed(&[index; 32])).unwrap();
     let server = network.clone();
     let echo_task = tokio::spawn(async move {
         loop {
@@ -149,7 +149,7 @@ async fn requests_report_each_failure_and_work_again_after_a_restart() {
 async fn port_in_use_and_foreign_network_are_refused() {
     let node = start_node(0, make_config());
     let config = NetworkConfig { listen_address: node.network.listen_address(), ..make_config() };
-    let error = Network::start(config, &Keyring::from_seed(&[1; 32])).err().unwrap();
+    let error = PeerNetwork::start(config, &Keyring::from_seed(&[1; 32])).err().unwrap();
     assert_eq!(error.cause.kind(), std::io::ErrorKind::AddrInUse);
 
     let foreign_node = start_node(1, NetworkConfig { network_id: Hash([1; 32]), ..make_config() });

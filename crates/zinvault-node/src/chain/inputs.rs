@@ -9,7 +9,7 @@ use futures::FutureExt;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 use zinvault_consensus::Message;
-use zinvault_net::{InboundMessage, Network, Topic};
+use zinvault_net::{InboundMessage, PeerNetwork, Topic};
 
 use crate::chain_handle::LocalInput;
 
@@ -35,7 +35,7 @@ pub(super) struct Turn {
 }
 
 pub(super) struct InputQueues {
-    network: Network,
+    network: PeerNetwork,
     local_inputs: mpsc::Receiver<LocalInput>,
     group_interval: Duration,
     /// A message that arrives after a pause, or behind a full group, does not wait.
@@ -43,7 +43,7 @@ pub(super) struct InputQueues {
 }
 
 impl InputQueues {
-    pub fn new(network: Network, local_inputs: mpsc::Receiver<LocalInput>, time_unit: Duration) -> Self {
+    pub fn new(network: PeerNetwork, local_inputs: mpsc::Receiver<LocalInput>, time_unit: Duration) -> Self {
         network.defer_direct_messages(Message::encode_flood_prefix());
         Self {
             network,

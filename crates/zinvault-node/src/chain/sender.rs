@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use zinvault_consensus::finality::FinalityMessage;
 use zinvault_consensus::{MeshMessage, Message, PeerId};
-use zinvault_net::{Network, Topic};
+use zinvault_net::{PeerNetwork, Topic};
 
 /// The earliest [`zinvault_net::LINK_REVISION`] of a release that has the near mesh.
 const FIRST_MESH_LINK_REVISION: u64 = 2;
@@ -38,13 +38,13 @@ pub(super) fn can_overtake_writes(message: &Message) -> bool {
 }
 
 pub(super) struct MessageSender {
-    network: Network,
+    network: PeerNetwork,
     /// The last direct message with its encoding. The engine often sends one message to a whole row of voters.
     last_encoded: Option<(Message, Bytes)>,
 }
 
 impl MessageSender {
-    pub fn new(network: Network) -> Self {
+    pub fn new(network: PeerNetwork) -> Self {
         Self { network, last_encoded: None }
     }
 

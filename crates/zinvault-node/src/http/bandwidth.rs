@@ -14,7 +14,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use http_body::{Frame, SizeHint};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use zinvault_net::Network;
+use zinvault_net::PeerNetwork;
 use zinvault_net::bandwidth::{Bandwidth, Direction, MAX_UNLIMITED_LENGTH, TrafficClass};
 use zinvault_wire::{
     DealSegmentRequest, ErrorCode, ReadRequest, RecoverSegmentRequest, Request as _, SegmentRequest,
@@ -117,7 +117,7 @@ impl HttpBody for LimitedBody {
 /// A client's socket that adds its traffic to the network's statistics.
 pub(super) struct CountedSocket<S> {
     pub(super) socket: S,
-    pub(super) network: Network,
+    pub(super) network: PeerNetwork,
 }
 
 impl<S: AsyncRead + Unpin> AsyncRead for CountedSocket<S> {

@@ -18,7 +18,7 @@ use tokio::net::TcpListener;
 use zinvault_config::fit_to_file_limit;
 use zinvault_http::{HttpServer, MeteredSocket, RouterExt, check_body_fields};
 use zinvault_ledger::ids::NetworkId;
-use zinvault_net::Network;
+use zinvault_net::PeerNetwork;
 use zinvault_net::faults::FaultConfig;
 use zinvault_wire::{
     ErrorCode, NETWORK_HEADER, STATUS_PATH, SubmitRequest, UploadOrder, UploadOrderRequest, WireError,
@@ -35,7 +35,7 @@ pub(crate) async fn serve_http(
     listener: TcpListener,
     router: Router,
     network_id: NetworkId,
-    network: Network,
+    network: PeerNetwork,
     faults: Option<FaultConfig>,
 ) -> anyhow::Result<()> {
     let server = HttpServer::new(fit_to_file_limit(MAX_CONNECTION_COUNT, 4));

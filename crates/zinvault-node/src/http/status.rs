@@ -114,7 +114,7 @@ pub(super) async fn get_status(State(context): State<Arc<NodeContext>>) -> Json<
             .filter(|_| matches!(view.fault, None | Some(NodeFault::ClockAhead { .. })))
             .map(|reason| reason.to_string()),
         abstaining: view.is_abstaining,
-        index_complete: context.catalog.is_index_complete(),
+        index_complete: context.file_locator.is_index_complete(),
         voter_weight: voter.map_or(0, |(_, voter)| voter.weight),
         volumes_by_protection: view.finalized.state.count_volumes_by_protection(),
         repair_capacity: view.finalized.state.estimate_repair_capacity(),

@@ -14,8 +14,8 @@ use zinvault_ledger::state::State;
 use zinvault_store::index::FileKey;
 
 use super::bulk_backfill::{self, insert_volumes};
-use super::{Catalog, index_copy, wait_for_state};
-use crate::catalog::{IndexedState, list_keys};
+use super::{FileLocator, index_copy, wait_for_state};
+use crate::file_locator::{IndexedState, list_keys};
 use crate::transfer::VolumeSource;
 use crate::{NodeContext, run_blocking};
 
@@ -28,9 +28,9 @@ const MAX_SINGLE_VOLUME_COUNT: usize = 4_096;
 pub(super) async fn fill_gaps(context: Arc<NodeContext>) -> anyhow::Result<()> {
     loop {
         let indexed =
-            wait_for_state(context.catalog.subscribe(), |indexed| !indexed.incomplete_volume_ids.is_empty()).await;
+            wait_for_state(context.file_locator.subscribe(), |indexed| !indexed.incomplete_volume_ids.is_empty()).await;
         for volume_id in context.replicas.list_volumes() {
-            if context.catalog.has_gaps(&indexed.state, volume_id) {
+            if context.file_locator.has_gaps(&indexed.state, volume_id) {
                 fill_from_local_data(&context, &indexed.state, volume_id).await;
             }
         }
@@ -46,7 +46,7 @@ async fn list_incomplete_volumes(context: &Arc<NodeContext>, indexed: &Arc<Index
     let (context, indexed) = (context.clone(), indexed.clone());
     run_blocking(move || {
         let volume_ids = indexed.incomplete_volume_ids.iter().copied();
-        volume_ids.filter(|&volume_id| context.catalog.has_gaps(&indexed.state, volume_id)).collect()
+        volume_ids.filter(|&volume_id| context.file_locator.has_gaps(&indexed.state, volume_id)).collect()
     })
     .await
 }
@@ -54,13 +54,13 @@ async fn list_incomplete_volumes(context: &Arc<NodeContext>, indexed: &Arc<Index
 async fn fill_from_local_data(context: &Arc<NodeContext>, state: &State, volume_id: VolumeId) {
     let Some(prefix) = state.peek_volume(volume_id).map(|volume| volume.prefix) else { return };
     let shared = context.clone();
-    if let Some(keys) = run_blocking(move || read_own_keys(&shared.catalog, volume_id, &prefix)).await {
+    if let Some(keys) = run_blocking(move || read_own_keys(&shared.file_locator, volume_id, &prefix)).await {
         insert_volumes(context.clone(), vec![(volume_id, keys)]).await;
     }
 }
 
-fn read_own_keys(catalog: &Catalog, volume_id: VolumeId, prefix: &VolumePrefix) -> Option<Vec<FileKey>> {
-    let stored = catalog.replicas.get_volume(volume_id).ok()??;
+fn read_own_keys(file_locator: &FileLocator, volume_id: VolumeId, prefix: &VolumePrefix) -> Option<Vec<FileKey>> {
+    let stored = file_locator.replicas.get_volume(volume_id).ok()??;
     let deals = stored.find_version_with(prefix)?.deals().iter_from(0).take(prefix.deal_count as usize);
     Some(list_keys(deals.map(|(_, entry)| entry)))
 }
@@ -79,7 +79,7 @@ async fn fill_from_peers(context: &Arc<NodeContext>, indexed: &Arc<IndexedState>
     futures::stream::iter(attempted_ids.clone()).for_each_concurrent(MAX_CONCURRENT_VOLUMES, fill_volume).await;
 
     let mut volume_ids =
-        BTreeSet::from_iter(attempted_ids.into_iter().filter(|&id| context.catalog.has_gaps(state, id)));
+        BTreeSet::from_iter(attempted_ids.into_iter().filter(|&id| context.file_locator.has_gaps(state, id)));
     while !volume_ids.is_empty() {
         let keys = index_copy::copy_volume_keys(context, state, index_copy::take_pass(state, &mut volume_ids)).await;
         insert_volumes(context.clone(), keys.into_iter().collect()).await;

@@ -195,7 +195,7 @@ pub(super) async fn fill_from_holders(context: &Arc<NodeContext>, state: &State,
 
 /// Indexes the deals of `volumes` that the index lacks, and returns whether that succeeded.
 pub(super) async fn insert_volumes(context: Arc<NodeContext>, volumes: Vec<(VolumeId, Vec<FileKey>)>) -> bool {
-    let result = run_blocking(move || context.catalog.index.fill_gaps(&volumes)).await;
+    let result = run_blocking(move || context.file_locator.index.fill_gaps(&volumes)).await;
     result.inspect_err(|error| tracing::warn!(%error, "cannot backfill the file index")).is_ok()
 }
 

@@ -18,9 +18,9 @@ pub(super) async fn handle_indices(
     check_batch_length("queries", &request.queries)?;
     let indexed = service.wait_for_index(request.min_height).await?;
     let look_up_deals = move |service: &QueryService| {
-        let (catalog, mut index_count) = (&service.context.catalog, 0);
+        let (file_locator, mut index_count) = (&service.context.file_locator, 0);
         let list_indices = |query: &DealQuery| {
-            let mut entries = catalog.index.look_up(&query.file_id).map_err(report_store_error)?;
+            let mut entries = file_locator.index.look_up(&query.file_id).map_err(report_store_error)?;
             entries.retain(|entry| entry.volume_id == query.volume_id);
             index_count += entries.len();
             if index_count > MAX_INDEX_COUNT {
@@ -30,7 +30,7 @@ pub(super) async fn handle_indices(
             Ok(entries.iter().map(|entry| entry.deal_index).collect())
         };
         let lists = request.queries.iter().map(list_indices).collect();
-        if !catalog.is_complete_for(&indexed) {
+        if !file_locator.is_complete_for(&indexed) {
             return Err(WireError::new(ErrorCode::Syncing, "the node's file index is incomplete"));
         }
         lists

@@ -119,7 +119,7 @@ async fn sync_volume(
     let merge_logs = async {
         loop {
             let shared = context.clone();
-            let history = run_blocking(move || shared.catalog.history.read_history(volume_id)).await?;
+            let history = run_blocking(move || shared.file_locator.history.read_history(volume_id)).await?;
             kept.has_gaps = !count.find_gaps(history.values()).is_empty();
             let Some(peer) = peers.pop().filter(|_| kept.has_gaps || !is_counted) else { return StoreResult::Ok(()) };
             let (known_digest, after) = (compute_digest(&history), OutcomePosition::default());
@@ -165,15 +165,15 @@ fn store_page(
     let last_position = proven.keys().nth(HISTORY_PAGE_LENGTH - 1).copied();
     proven.retain(|position, _| !known.contains_key(position));
     if !proven.is_empty() {
-        context.catalog.history.add_proofs(request.volume_id, proven.into_values())?;
+        context.file_locator.history.add_proofs(request.volume_id, proven.into_values())?;
     }
     Ok(last_position)
 }
 
 fn remove_unkept_histories(context: &NodeContext) -> StoreResult<()> {
     // The view is taken second, so that it is at least as new as the one under which any listed log was created.
-    let (volume_ids, view) = (context.catalog.history.list_volumes()?, context.chain.get_view());
+    let (volume_ids, view) = (context.file_locator.history.list_volumes()?, context.chain.get_view());
     let kept_volumes = KeptVolumes::new(context, &view);
     let mut unkept_ids = volume_ids.into_iter().filter(|&volume_id| !kept_volumes.retains_history(volume_id));
-    unkept_ids.try_for_each(|volume_id| context.catalog.history.remove_volume(volume_id))
+    unkept_ids.try_for_each(|volume_id| context.file_locator.history.remove_volume(volume_id))
 }

@@ -28,7 +28,7 @@ type DealCounts = BTreeMap<VolumeId, u32>;
 pub(super) async fn repair_damaged_ranges(context: Arc<NodeContext>) -> anyhow::Result<()> {
     let mut failure_count = 0;
     loop {
-        let keys = context.catalog.index.find_damaged_range();
+        let keys = context.file_locator.index.find_damaged_range();
         // This state has every deal of the lost pages, and the peers get a time unit to index it.
         let view = keys.as_ref().and_then(|_| context.require_synced().ok());
         tokio::time::sleep(context.time_unit()).await;
@@ -39,16 +39,16 @@ pub(super) async fn repair_damaged_ranges(context: Arc<NodeContext>) -> anyhow::
         let ask_peer = |peer, request| send_request(&context, peer, PeerRequest::IndexShard(request));
         let store_entries = |entries: Vec<IndexEntry>| {
             let shared = context.clone();
-            async move { run_blocking(move || shared.catalog.index.insert_entries(&entries)).await.is_ok() }
+            async move { run_blocking(move || shared.file_locator.index.insert_entries(&entries)).await.is_ok() }
         };
         let is_copied = copy_range(&keys, &deal_counts, &peers, ask_peer, store_entries).await;
         failure_count = if is_copied { 0 } else { failure_count + 1 };
         let result = match failure_count {
-            0 => run_blocking(move || shared.catalog.index.mark_range_restored(&keys)).await,
+            0 => run_blocking(move || shared.file_locator.index.mark_range_restored(&keys)).await,
             MAX_ATTEMPT_COUNT.. => {
                 failure_count = 0;
                 tracing::warn!("emptying the file index, because no two operators supplied its damaged range");
-                run_blocking(move || shared.catalog.index.reset()).await
+                run_blocking(move || shared.file_locator.index.reset()).await
             }
             _ => Ok(()),
         };

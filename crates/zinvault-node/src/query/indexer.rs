@@ -28,16 +28,16 @@ pub(super) async fn follow_final_blocks(context: Arc<NodeContext>) -> anyhow::Re
     let mut last_position: Option<(Height, u64)> = None;
     loop {
         let view = views.borrow_and_update().clone();
-        let position = (view.finalized.block.height, context.catalog.index.get_reset_count());
-        if last_position != Some(position) || !context.catalog.is_index_complete() {
+        let position = (view.finalized.block.height, context.file_locator.index.get_reset_count());
+        if last_position != Some(position) || !context.file_locator.is_index_complete() {
             let (attempted_height, _) = last_position.replace(position).unwrap_or_default();
             let shared = context.clone();
             let indexed = run_blocking(move || {
                 process_new_blocks(&shared, &view, attempted_height);
-                shared.catalog.publish_state(&view.finalized.state)
+                shared.file_locator.publish_state(&view.finalized.state)
             });
             incomplete_count.set(indexed.await.incomplete_volume_ids.len() as i64);
-            entry_count.set(context.catalog.index.count_entries() as i64);
+            entry_count.set(context.file_locator.index.count_entries() as i64);
         }
         // The timeout notices backfills and resets while the chain is stalled.
         if let Ok(Err(_)) = tokio::time::timeout(context.time_unit() / 2, views.changed()).await {
@@ -48,12 +48,12 @@ pub(super) async fn follow_final_blocks(context: Arc<NodeContext>) -> anyhow::Re
 
 /// Advances the cursor as far as it can, then makes one attempt at each later block above `attempted_height`.
 fn process_new_blocks(context: &NodeContext, view: &ChainView, attempted_height: Height) {
-    let (cursor, final_height) = (&context.catalog.processed_height, view.finalized.block.height);
+    let (cursor, final_height) = (&context.file_locator.processed_height, view.finalized.block.height);
     let oldest_height = context.chain_store.find_retention_start(cursor.load(Ordering::SeqCst), &view.finalized.state);
     let oldest_height = oldest_height.min(final_height.saturating_sub(MIN_SCANNED_BLOCK_COUNT));
     let mut heights = cursor.load(Ordering::SeqCst).max(oldest_height) + 1..=final_height;
     let mut lengths = SavedLengths::default();
-    if let Some(indexed) = context.catalog.subscribe().borrow().as_ref() {
+    if let Some(indexed) = context.file_locator.subscribe().borrow().as_ref() {
         lengths.reset_to(&indexed.state);
     }
     let mut process_height = |height| process_block(context, view, height, &mut lengths);
@@ -78,12 +78,12 @@ fn process_block(
     let mut process_results = |appended: &[AppendedDeals], outcomes: &[Outcome]| {
         let stored = store_proofs(context, view, height, outcomes, &lengths.apply_block(height, outcomes));
         let insert_deals = |deals: &AppendedDeals| {
-            context.catalog.insert_entries(deals.volume_id, deals.first_deal_index, &deals.entries)
+            context.file_locator.insert_entries(deals.volume_id, deals.first_deal_index, &deals.entries)
         };
         appended.iter().try_for_each(insert_deals).and(stored)
     };
     if let Some(block) = view.find_recent_block(height) {
-        context.catalog.recent_saves.add_block(&block.applied);
+        context.file_locator.recent_saves.add_block(&block.applied);
         return process_results(&block.applied.appended, &block.applied.outcomes);
     }
     context.chain_store.read_block(height)?.map_or(Ok(()), |record| process_results(&record.appended, &record.outcomes))
@@ -136,7 +136,7 @@ fn store_proofs(
 ) -> StoreResult<()> {
     let kept_volumes = KeptVolumes::new(context, view);
     // The state no longer names the keepers of a removed volume, which must store its last events.
-    let has_log = |volume_id| context.catalog.history.read_history(volume_id).is_ok_and(|log| !log.is_empty());
+    let has_log = |volume_id| context.file_locator.history.read_history(volume_id).is_ok_and(|log| !log.is_empty());
     let is_kept = |id| kept_volumes.has_history(id) || kept_volumes.is_removed(id) && has_log(id);
     if !outcomes.iter().filter_map(Outcome::volume_id).any(is_kept) {
         return Ok(());
@@ -148,17 +148,17 @@ fn store_proofs(
         }
     }
     for (volume_id, proof) in build_history_proofs(height, outcomes, is_kept) {
-        result = result.and(context.catalog.history.add_proofs(volume_id, [proof]));
+        result = result.and(context.file_locator.history.add_proofs(volume_id, [proof]));
     }
     result
 }
 
 pub(super) async fn flush_periodically(context: Arc<NodeContext>) -> anyhow::Result<()> {
-    run_periodically(context, FLUSH_INTERVAL_BLOCKS, |context| context.catalog.flush()).await
+    run_periodically(context, FLUSH_INTERVAL_BLOCKS, |context| context.file_locator.flush()).await
 }
 
 pub(super) async fn compact_periodically(context: Arc<NodeContext>) -> anyhow::Result<()> {
-    run_periodically(context, 1, |context| context.catalog.index.compact(|| context.shutdown.is_cancelled())).await
+    run_periodically(context, 1, |context| context.file_locator.index.compact(|| context.shutdown.is_cancelled())).await
 }
 
 /// Runs `work` every `block_count` time units. After a failure, such as a full disk, it waits longer.

@@ -1,7 +1,7 @@
 //! Answers clients' queries about files and the chain, and keeps the file index that they need.
 //!
-//! `routes` is the HTTP side. The answers come from the [`Catalog`] (files) and [`proofs`] (the chain). `indexer` feeds
-//! the catalog with final blocks, and `backfill` fills what no retained block covers.
+//! `routes` is the HTTP side. The answers come from the [`FileLocator`] (files) and [`proofs`] (the chain). `indexer` feeds
+//! the file locator with final blocks, and `backfill` fills what no retained block covers.
 
 mod backfill;
 mod bulk_backfill;
@@ -38,7 +38,7 @@ pub(crate) use self::proof_recovery::recover_or_replace_proofs;
 pub use self::proof_recovery::recover_saved_proofs;
 use self::proofs::TrustPath;
 pub(crate) use self::rejected_blocks::start_cleanup;
-use crate::catalog::{Catalog, IndexedState};
+use crate::file_locator::{FileLocator, IndexedState};
 use crate::{NodeContext, run_blocking};
 
 /// Further queries wait for a permit, so clients cannot take the blocking threads that other services need.
@@ -94,7 +94,7 @@ impl QueryService {
     /// Waits up to one time unit for the indexer to reach `min_height` and the node's last final block.
     async fn wait_for_index(&self, min_height: Height) -> Result<Arc<IndexedState>, WireError> {
         let height = min_height.max(self.context.require_synced()?.finalized.block.height);
-        let indexed = wait_for_state(self.context.catalog.subscribe(), |indexed| indexed.state.height() >= height);
+        let indexed = wait_for_state(self.context.file_locator.subscribe(), |indexed| indexed.state.height() >= height);
         let indexed = tokio::time::timeout(self.context.time_unit(), indexed).await;
         indexed.map_err(|_| WireError::new(ErrorCode::Syncing, format!("final height {height} is not indexed yet")))
     }
@@ -105,5 +105,5 @@ async fn wait_for_state(
     condition: impl Fn(&IndexedState) -> bool,
 ) -> Arc<IndexedState> {
     let indexed = receiver.wait_for(|indexed| indexed.as_deref().is_some_and(&condition)).await;
-    indexed.ok().and_then(|indexed| indexed.clone()).expect("the caller's context keeps the catalog alive")
+    indexed.ok().and_then(|indexed| indexed.clone()).expect("the caller's context keeps the file locator alive")
 }

@@ -38,8 +38,8 @@ pub(super) async fn serve_requests(context: Arc<NodeContext>) -> anyhow::Result<
 /// Returns `None` to refuse the request.
 fn answer_request(context: &NodeContext, request: PeerRequest) -> Option<Vec<u8>> {
     Some(match request {
-        PeerRequest::IndexShard(request) => codec::encode(&scan_shard(&context.catalog.index, request)?),
-        PeerRequest::History(request) => codec::encode(&answer_sync_request(&context.catalog.history, request)?),
+        PeerRequest::IndexShard(request) => codec::encode(&scan_shard(&context.file_locator.index, request)?),
+        PeerRequest::History(request) => codec::encode(&answer_sync_request(&context.file_locator.history, request)?),
         PeerRequest::SavedProofs { volume_id, first_height } => {
             codec::encode(&scan_blocks(&context.chain_store, volume_id, first_height)?)
         }

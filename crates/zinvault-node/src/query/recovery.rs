@@ -22,8 +22,8 @@ use super::QueryService;
 use super::first_proofs::FirstProofs;
 use super::proof_recovery::read_saved_proofs;
 use super::routes::check_batch_length;
-use crate::catalog::describe_saved_deal;
 use crate::context::report_store_error;
+use crate::file_locator::describe_saved_deal;
 use crate::transfer::VolumeSource;
 use crate::withholding::{Access, Reader};
 use crate::{NodeContext, run_blocking};
@@ -145,7 +145,7 @@ pub(super) async fn handle_segment(
     let access = Access::wait_until_current(context, reader).await?;
     let _permit = recovery.permits.acquire().await;
     let look_up =
-        move |service: &QueryService| service.context.catalog.index.look_up(&file_id).map_err(report_store_error);
+        move |service: &QueryService| service.context.file_locator.index.look_up(&file_id).map_err(report_store_error);
     let (mut candidates, view) = (service.run_query(look_up).await?, context.chain.get_view());
     candidates.retain(|candidate| deal.is_none_or(|deal| deal.volume_id == candidate.volume_id));
     let mut result = Err(build_error(format_args!("no saved deal of file {file_id} is indexed")));
@@ -185,7 +185,7 @@ pub(super) async fn handle_deals(
         .ok_or_else(|| build_error(format_args!("the ledger has no receipt proof for volume {volume_id}")))?;
     let look_up = move |service: &QueryService| {
         let list_indices = |query: DealQuery| {
-            let candidates = service.context.catalog.index.look_up(&query.file_id).map_err(report_store_error)?;
+            let candidates = service.context.file_locator.index.look_up(&query.file_id).map_err(report_store_error)?;
             Ok((
                 query,
                 Vec::from_iter(candidates.iter().filter(|it| it.volume_id == volume_id).map(|it| it.deal_index)),

@@ -27,10 +27,10 @@ enum ProofLog {
 
 /// Rewinds the file index to the stored chain, and starts the check of later proofs. Call this before the chain advances.
 pub(crate) fn start_cleanup(context: &Arc<NodeContext>) {
-    let (catalog, state) = (&context.catalog, &context.chain.get_view().finalized.state);
+    let (file_locator, state) = (&context.file_locator, &context.chain.get_view().finalized.state);
     let height = state.height();
-    let was_index_ahead = catalog.processed_height.fetch_min(height, Ordering::SeqCst) > height;
-    catalog.index.rewind_to(height, |volume_id| state.get_client_deal_count(volume_id).unwrap_or(0));
+    let was_index_ahead = file_locator.processed_height.fetch_min(height, Ordering::SeqCst) > height;
+    file_locator.index.rewind_to(height, |volume_id| state.get_client_deal_count(volume_id).unwrap_or(0));
 
     let unfinished_height = open_height_file(context).ok().and_then(|(_, height)| height.flatten());
     let start_height = height.min(unfinished_height.unwrap_or(height));
@@ -43,7 +43,7 @@ pub(crate) fn start_cleanup(context: &Arc<NodeContext>) {
     // The index's cursor is stored only every few minutes.
     let is_recovering = height == 0 || context.config.chain.restarts.iter().any(|it| it.base.height >= height);
     if was_index_ahead || is_recovering || unfinished_height.is_some() {
-        logs.extend(catalog.history.list_volumes().into_iter().flatten().map(ProofLog::History));
+        logs.extend(file_locator.history.list_volumes().into_iter().flatten().map(ProofLog::History));
         store_unfinished_height(context, (!logs.is_empty()).then_some(start_height));
     }
     if !logs.is_empty() {
@@ -94,7 +94,7 @@ async fn check_log(context: &Arc<NodeContext>, log: ProofLog, start_height: Heig
             find_rejected_heights(context, start_height, proofs, is_in_block).await?
         }
         ProofLog::History(volume_id) => {
-            let history = run_blocking(move || shared.catalog.history.read_history(volume_id)).await?;
+            let history = run_blocking(move || shared.file_locator.history.read_history(volume_id)).await?;
             let proofs = Vec::from_iter(history.into_iter().map(|(position, proof)| (position.height, proof)));
             find_rejected_heights(context, start_height, proofs, |proof, header| proof.verify(volume_id, header))
                 .await?
@@ -107,7 +107,7 @@ async fn check_log(context: &Arc<NodeContext>, log: ProofLog, start_height: Heig
     let shared = context.clone();
     let remove_proofs = move || match log {
         ProofLog::Receipts(volume_id) => shared.replicas.remove_saved_proofs(volume_id, &heights),
-        ProofLog::History(volume_id) => shared.catalog.history.remove_proofs(volume_id, &heights),
+        ProofLog::History(volume_id) => shared.file_locator.history.remove_proofs(volume_id, &heights),
     };
     Ok(run_blocking(remove_proofs).await?)
 }
@@ -162,13 +162,13 @@ mod tests {
         let applied = &blocks.last().unwrap().applied;
         let proofs = build_saved_proofs(applied.state.height(), &applied.outcomes);
         context.replicas.add_saved_proofs(volume_id, 0, &proofs).unwrap();
-        context.catalog.insert_entries(volume_id, 0, &entries).unwrap();
-        context.catalog.processed_height.store(applied.state.height(), Ordering::SeqCst);
+        context.file_locator.insert_entries(volume_id, 0, &entries).unwrap();
+        context.file_locator.processed_height.store(applied.state.height(), Ordering::SeqCst);
         let count_proofs = || context.replicas.get_volume(volume_id).unwrap().unwrap().list_stored_proofs().count();
 
         start_cleanup(&context);
-        assert_eq!(context.catalog.processed_height.load(Ordering::SeqCst), 0);
-        assert!(context.catalog.has_gaps(&applied.state, volume_id));
+        assert_eq!(context.file_locator.processed_height.load(Ordering::SeqCst), 0);
+        assert!(context.file_locator.has_gaps(&applied.state, volume_id));
         assert!(check_log(&context, ProofLog::Receipts(volume_id), 0).await.is_err());
         assert_eq!(count_proofs(), 1);
         assert_eq!(open_height_file(&context).unwrap().1, Some(Some(0)));

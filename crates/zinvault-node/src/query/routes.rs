@@ -20,9 +20,9 @@ use super::segments::{
     handle_deal_segment, handle_owner_deal_segment, handle_owner_segment, handle_read, handle_segment,
 };
 use super::{QueryService, events, recovery};
-use crate::catalog::{list_location_page, list_locations};
 use crate::chain::{load_headers, load_proof};
 use crate::context::report_store_error;
+use crate::file_locator::{list_location_page, list_locations};
 use crate::transfer::Refusal;
 use crate::withholding::{Access, Reader};
 
@@ -160,10 +160,10 @@ async fn locate_files(
 ) -> Result<LookupResponse, WireError> {
     let indexed = service.wait_for_index(0).await?;
     let look_up_files = move |service: &QueryService| {
-        let catalog = &service.context.catalog;
-        let locate_file = |file_id| Ok(select_locations(&catalog.index.look_up(file_id)?, &indexed.state));
+        let file_locator = &service.context.file_locator;
+        let locate_file = |file_id| Ok(select_locations(&file_locator.index.look_up(file_id)?, &indexed.state));
         let files = file_ids.iter().map(locate_file).collect::<StoreResult<_>>().map_err(report_store_error)?;
-        if !catalog.is_complete_for(&indexed) {
+        if !file_locator.is_complete_for(&indexed) {
             return Err(WireError::new(ErrorCode::Syncing, "the node's file index is incomplete"));
         }
         Ok(LookupResponse { indexed_height: indexed.state.height(), files })
@@ -182,7 +182,7 @@ async fn handle_deals(service: Service, request: DealsRequest) -> Result<DealsRe
         };
         service
             .context
-            .catalog
+            .file_locator
             .find_deals(&indexed.state, &request.queries, &mut read_block)
             .map_err(report_store_error)
     };
@@ -195,7 +195,7 @@ async fn handle_history(service: Service, request: HistoryRequest) -> Result<His
         return Err(WireError::new(ErrorCode::NotFound, format!("this node keeps no history of volume {volume_id}")));
     }
     let read_history =
-        move |_: &QueryService| context.catalog.history.read_history(volume_id).map_err(report_store_error);
+        move |_: &QueryService| context.file_locator.history.read_history(volume_id).map_err(report_store_error);
     let proofs = take_page(service.run_query(read_history).await?, after);
     load_headers(&service.context, proofs.iter().map(|proof| proof.position.height).collect()).await;
     let prove_events = move |prover: Prover<'_>| {

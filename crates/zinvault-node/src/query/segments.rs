@@ -111,14 +111,14 @@ fn read_own_segment(
     access: &Access,
     expiry: &Cell<Option<u64>>,
 ) -> StoreResult<Result<Segment, Refusal>> {
-    let (catalog, SegmentRequest { file_id, segment_index }) = (&context.catalog, request);
+    let (file_locator, SegmentRequest { file_id, segment_index }) = (&context.file_locator, request);
     if file_id == context.genesis.founding_file.file_id {
         // The genesis document limits this file to one segment.
         let bytes = context.genesis.founding_file.content.clone().into_bytes();
         return Ok(Ok(Segment { file_size: bytes.len() as u64, path: Vec::new(), bytes }));
     }
     let view = context.chain.get_view();
-    // The catalog reads the last deal that it has checked.
+    // The file locator reads the last deal that it has checked.
     let check_access = |volume_id, entry: &DealEntry, positions| {
         if deal.is_some_and(|deal| deal != DealAddress { volume_id, first_chunk: entry.first_chunk }) {
             return Err(Refusal::NotStored);
@@ -128,14 +128,14 @@ fn read_own_segment(
         expiry.set(is_saved.then_some(entry.expires_at_ms));
         access.check_chunks(volume_id, entry, positions)
     };
-    let indexed_deals = catalog.index.look_up(&file_id)?;
-    let segment = catalog.read_segment(&indexed_deals, &file_id, segment_index, &check_access)?;
+    let indexed_deals = file_locator.index.look_up(&file_id)?;
+    let segment = file_locator.read_segment(&indexed_deals, &file_id, segment_index, &check_access)?;
     let can_refer_to_holders = !indexed_deals.is_empty() && view.is_synced() && view.pause_reason.is_none();
     if segment != Err(Refusal::NotStored) || can_refer_to_holders {
         return Ok(segment);
     }
-    catalog.read_segment(
-        &catalog.search_unindexed_deals(&view.finalized.state, &file_id)?,
+    file_locator.read_segment(
+        &file_locator.search_unindexed_deals(&view.finalized.state, &file_id)?,
         &file_id,
         segment_index,
         &check_access,

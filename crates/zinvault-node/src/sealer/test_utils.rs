@@ -12,7 +12,7 @@ use zinvault_ledger::ids::VolumeId;
 use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::state::State;
 use zinvault_ledger::test_utils::{TestChain, build_genesis, derive_account_id};
-use zinvault_net::{Network, NetworkConfig};
+use zinvault_net::{NetworkConfig, PeerNetwork};
 use zinvault_seal::Hash;
 use zinvault_store::replica::{ReplicaStore, StoredVersion};
 
@@ -80,7 +80,7 @@ impl SealerFixture {
     }
 
     /// Has the volume's two other holders serve `replicas` over loopback, and waits until they are connected.
-    pub async fn start_co_holders(&self, replicas: &Arc<ReplicaStore>) -> Vec<Network> {
+    pub async fn start_co_holders(&self, replicas: &Arc<ReplicaStore>) -> Vec<PeerNetwork> {
         let (context, mut networks) = (&self.sealer.context, Vec::new());
         for holder_id in &self.chain.state.get_volume(self.volume_id).unwrap().holder_ids()[1..] {
             let network = self.start_peer(self.chain.get_operator_keyring(holder_id)).await;
@@ -92,11 +92,11 @@ impl SealerFixture {
     }
 
     /// Starts a peer with `keyring`, and returns once it is connected to the node.
-    pub async fn start_peer(&self, keyring: &zinvault_ledger::crypto::Keyring) -> Network {
+    pub async fn start_peer(&self, keyring: &zinvault_ledger::crypto::Keyring) -> PeerNetwork {
         let context = &self.sealer.context;
         let config = build_network_config(&context.config, &context.genesis, context.network_id);
         let config = NetworkConfig { topics: Vec::new(), ..config };
-        let (network, service) = Network::start(config, keyring).unwrap();
+        let (network, service) = PeerNetwork::start(config, keyring).unwrap();
         context.spawn_service("peer network", async {
             service.await;
             Ok(())

@@ -5,7 +5,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use zinvault_ledger::codec;
 use zinvault_ledger::crypto::PublicKey;
-use zinvault_net::{MAX_BODY_LENGTH, Network, Protocol, RequestError};
+use zinvault_net::{MAX_BODY_LENGTH, PeerNetwork, Protocol, RequestError};
 
 use super::messages::Refusal;
 
@@ -28,7 +28,7 @@ impl PeerError {
 
 /// Sends one request and decodes its response, without verifying it.
 pub(crate) async fn send_request<T: BorshDeserialize>(
-    network: &Network,
+    network: &PeerNetwork,
     peer: PublicKey,
     protocol: Protocol,
     request: &impl BorshSerialize,

@@ -8,13 +8,13 @@ use zinvault_ledger::codec;
 use zinvault_ledger::crypto::PublicKey;
 use zinvault_ledger::deal::{DealEntry, VolumePrefix};
 use zinvault_ledger::ids::{FileId, VolumeId};
-use zinvault_net::{Network, Protocol};
+use zinvault_net::{PeerNetwork, Protocol};
 use zinvault_seal::content::SEGMENT_CHUNK_COUNT;
 use zinvault_store::replica::{ReplicaStore, StoredVersion, StoredVolume, VersionReader};
 use zinvault_store::staging::StagedFile;
 
 use super::messages::{FileRef, MAX_CONTENT_LENGTH, MAX_ITEM_COUNT, MAX_REQUEST_LENGTH, Query, Refusal, Request};
-use crate::catalog::list_keys;
+use crate::file_locator::list_keys;
 use crate::withholding::{Access, Reader};
 use crate::{NodeContext, run_blocking};
 
@@ -42,7 +42,7 @@ pub async fn serve_volumes(context: Arc<NodeContext>) -> anyhow::Result<()> {
 
 /// Serves `replicas` to every peer, without a ledger.
 #[cfg(any(test, feature = "test-utils"))]
-pub(crate) async fn serve_volumes_unchecked(network: Network, replicas: Arc<ReplicaStore>) -> anyhow::Result<()> {
+pub(crate) async fn serve_volumes_unchecked(network: PeerNetwork, replicas: Arc<ReplicaStore>) -> anyhow::Result<()> {
     let answer = |_, request| {
         let replicas = replicas.clone();
         run_blocking(move || codec::encode(&answer_request(&replicas, |_| None, |_, _| Ok(()), request)))
@@ -72,7 +72,7 @@ pub(crate) async fn serve_chunks<R: BorshDeserialize + Send + 'static, T: BorshS
 
 /// Decodes each request of `protocol`, and responds with the bytes that `answer` returns.
 pub(crate) async fn serve_protocol<R: BorshDeserialize, F: Future<Output = Vec<u8>>>(
-    network: &Network,
+    network: &PeerNetwork,
     protocol: Protocol,
     max_request_length: usize,
     answer: impl Fn(PublicKey, R) -> F,

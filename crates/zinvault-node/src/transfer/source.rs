@@ -17,7 +17,7 @@ use zinvault_ledger::ids::{Height, OperatorId, VolumeId};
 use zinvault_ledger::saved::SavedProof;
 use zinvault_ledger::state::State;
 use zinvault_ledger::volume::Volume;
-use zinvault_net::{Network, Protocol};
+use zinvault_net::{PeerNetwork, Protocol};
 use zinvault_seal::content::{ContentError, Subtree, get_outboard_length, verify_outboard};
 use zinvault_seal::merkle::{self, Accumulator};
 use zinvault_store::replica::ReplicaStore;
@@ -27,7 +27,7 @@ use super::messages::{FileRef, MAX_CONTENT_LENGTH, MAX_ITEM_COUNT, Query, Refusa
 use super::parity::Decoder;
 use super::request::{PeerError, send_request};
 use super::server::answer_locally;
-use crate::catalog::list_keys;
+use crate::file_locator::list_keys;
 use crate::{NodeContext, run_blocking};
 
 /// The time that a request may take beyond the link delays of the dial and of its own round trip.
@@ -97,7 +97,7 @@ impl From<Origin> for Peer {
 /// The other holders of one volume. Clones share what is known of the holders' speed.
 #[derive(Clone)]
 pub struct VolumeSource {
-    network: Network,
+    network: PeerNetwork,
     volume_id: VolumeId,
     timeout: Duration,
     peers: Arc<Mutex<Vec<Peer>>>,
@@ -105,13 +105,13 @@ pub struct VolumeSource {
 
 impl VolumeSource {
     /// Fetches from those of `holder_ids` that are registered in `state`, except this node.
-    pub fn new(network: &Network, state: &State, volume_id: VolumeId, holder_ids: &[OperatorId]) -> Self {
+    pub fn new(network: &PeerNetwork, state: &State, volume_id: VolumeId, holder_ids: &[OperatorId]) -> Self {
         let keys = holder_ids.iter().filter_map(|holder_id| Some(state.get_operator(holder_id)?.keys.transport_key));
         Self::from_keys(network, volume_id, keys, compute_request_timeout(state))
     }
 
     pub(crate) fn from_keys(
-        network: &Network,
+        network: &PeerNetwork,
         volume_id: VolumeId,
         keys: impl Iterator<Item = PublicKey>,
         timeout: Duration,

@@ -9,7 +9,7 @@ use zinvault_ledger::saved::{Saved, SavedProof};
 use zinvault_ledger::state::State;
 use zinvault_ledger::test_utils::TestChain;
 use zinvault_ledger::transition::build_saved_proofs;
-use zinvault_net::{Network, NetworkConfig, Protocol};
+use zinvault_net::{NetworkConfig, PeerNetwork, Protocol};
 use zinvault_seal::Hash;
 use zinvault_seal::content::count_segments;
 use zinvault_seal::test_data::BOUNDARY_SIZES;
@@ -20,7 +20,7 @@ use super::*;
 
 const TIMEOUT: Duration = Duration::from_secs(20);
 
-fn start_network(seed_byte: u8) -> Network {
+fn start_network(seed_byte: u8) -> PeerNetwork {
     let config = NetworkConfig {
         max_gossip_bytes_per_second: None,
         topics: Vec::new(),
@@ -33,19 +33,19 @@ fn start_network(seed_byte: u8) -> Network {
         time_unit: Duration::from_secs(10),
         faults: None,
     };
-    let (network, service) = Network::start(config, &Keyring::from_seed(&[seed_byte; 32])).unwrap();
+    let (network, service) = PeerNetwork::start(config, &Keyring::from_seed(&[seed_byte; 32])).unwrap();
     tokio::spawn(service);
     network
 }
 
-fn introduce_peers(network: &Network, peers: &[&Network]) {
+fn introduce_peers(network: &PeerNetwork, peers: &[&PeerNetwork]) {
     network.set_addresses(peers.iter().map(|peer| (peer.local_key(), peer.listen_address().to_string())));
 }
 
 /// A node that serves `files` as volume 0.
 pub(crate) struct TestHolder {
     pub directory: tempfile::TempDir,
-    pub network: Network,
+    pub network: PeerNetwork,
     pub replicas: Arc<ReplicaStore>,
     pub version: Arc<StoredVersion>,
 }
@@ -67,14 +67,14 @@ impl TestHolder {
         std::fs::write(path, bytes).unwrap();
     }
 
-    pub fn create_source(&self, peers: &[&Network]) -> VolumeSource {
+    pub fn create_source(&self, peers: &[&PeerNetwork]) -> VolumeSource {
         introduce_peers(&self.network, peers);
         VolumeSource::from_keys(&self.network, 0, peers.iter().map(|peer| peer.local_key()), TIMEOUT)
     }
 }
 
 /// Starts a peer that relays the responses of `honest` with their last byte altered.
-fn start_byzantine_peer(honest: &Network) -> Network {
+fn start_byzantine_peer(honest: &PeerNetwork) -> PeerNetwork {
     let (network, honest_key) = (start_network(9), honest.local_key());
     introduce_peers(&network, &[honest]);
     let relay = network.clone();
@@ -113,7 +113,7 @@ async fn a_volume_arrives_intact_while_one_holder_lies_and_another_is_damaged() 
     let entries = source.fetch_deal_entries(known, target).await.unwrap();
     assert!(entries.iter().eq(deals.iter_from(3).map(|(_, entry)| entry)));
 
-    let keys = crate::catalog::list_keys(deals.iter_from(0).map(|(_, entry)| entry));
+    let keys = crate::file_locator::list_keys(deals.iter_from(0).map(|(_, entry)| entry));
     let digest = zinvault_ledger::file_keys::KeyDigest::default().extend(keys.iter().copied());
     for digest in [None, Some(digest)] {
         assert_eq!(source.fetch_file_keys(target, digest).await.unwrap(), keys);

@@ -15,7 +15,7 @@ use zinvault_ledger::withholding::{DealLocations, MAX_LOCATED_DEALS, Withholding
 use zinvault_store::StoreResult;
 
 use super::remote_locator::{keeps_shard_of, locate_without_holders};
-use crate::catalog::IndexedState;
+use crate::file_locator::IndexedState;
 use crate::{NodeContext, run_blocking};
 
 struct Locator {
@@ -34,7 +34,7 @@ struct Locator {
 /// Examines each view until the future is dropped.
 pub(crate) async fn locate_withheld_deals(context: Arc<NodeContext>) -> anyhow::Result<()> {
     let Some(operator_id) = context.operator_id else { return std::future::pending().await };
-    let (mut views, indexed_states) = (context.chain.subscribe(), context.catalog.subscribe());
+    let (mut views, indexed_states) = (context.chain.subscribe(), context.file_locator.subscribe());
     let mut locator = Locator {
         context,
         operator_id,
@@ -91,13 +91,13 @@ impl Locator {
     }
 
     fn add_changed_volumes(&mut self, tip: &State, indexed: Arc<IndexedState>) -> StoreResult<()> {
-        let catalog = &self.context.catalog;
-        let is_complete = catalog.is_complete_for(&indexed);
+        let file_locator = &self.context.file_locator;
+        let is_complete = file_locator.is_complete_for(&indexed);
         let last_search = self.last_search.as_ref().filter(|(.., was_complete)| *was_complete || !is_complete);
         // An upgrade can extend the existing orders to more deals.
         let last_tip = last_search.map(|(state, ..)| state).filter(|it| !tip.is_upgraded_since(it));
         for file_id in tip.list_ordered_files(last_tip) {
-            self.pending_ids.extend(catalog.index.look_up(&file_id)?.iter().map(|entry| entry.volume_id));
+            self.pending_ids.extend(file_locator.index.look_up(&file_id)?.iter().map(|entry| entry.volume_id));
         }
         if let Some((_, last_indexed, _)) = last_search {
             self.pending_ids.extend(indexed.state.list_changed_volumes(&last_indexed.state, &self.operator_id));

@@ -27,7 +27,7 @@ pub(crate) const WORD_COUNT: usize = 32;
 
 /// A little-endian integer below 2^256. It is not necessarily below p.
 pub(crate) type Word = [u8; 32];
-pub(crate) type Batch = [Word; WORD_COUNT];
+pub(crate) type WordBatch = [Word; WORD_COUNT];
 
 #[inline(always)]
 pub(crate) fn split_word(word: &Word) -> [u64; 4] {
@@ -47,9 +47,9 @@ pub(crate) fn join_limbs(limbs: [u64; 4]) -> Word {
 #[derive(Debug, Clone, Copy)]
 pub struct Kernel {
     name: &'static str,
-    compute_roots: unsafe fn(&Batch, usize, &mut Batch),
-    compute_squares: unsafe fn(&Batch, &mut Batch),
-    decode_batch: unsafe fn(&mut Batch),
+    compute_roots: unsafe fn(&WordBatch, usize, &mut WordBatch),
+    compute_squares: unsafe fn(&WordBatch, &mut WordBatch),
+    decode_batch: unsafe fn(&mut WordBatch),
     hash_lanes: unsafe fn(&LaneWords, &LaneWords) -> LaneWords,
 }
 
@@ -57,15 +57,15 @@ pub struct Kernel {
 macro_rules! detect_kernel {
     ($name:literal, $elements:ty, $ways:literal $(, $feature:tt)*) => {{
         $(#[target_feature(enable = $feature)])*
-        fn compute_roots(inputs: &Batch, word_count: usize, roots: &mut Batch) {
+        fn compute_roots(inputs: &WordBatch, word_count: usize, roots: &mut WordBatch) {
             exponentiate_batch::<$elements, $ways>(inputs, word_count, roots);
         }
         $(#[target_feature(enable = $feature)])*
-        fn compute_squares(inputs: &Batch, squares: &mut Batch) {
+        fn compute_squares(inputs: &WordBatch, squares: &mut WordBatch) {
             square_batch::<$elements>(inputs, squares);
         }
         $(#[target_feature(enable = $feature)])*
-        fn decode_batch(words: &mut Batch) {
+        fn decode_batch(words: &mut WordBatch) {
             sloth::decode_batch::<$elements>(words);
         }
         $(#[target_feature(enable = $feature)])*
@@ -107,19 +107,19 @@ impl Kernel {
     }
 
     /// Raises at least the first `word_count` of `inputs` to (p + 1) / 4, which gives a square root of `x` or of `-x`.
-    pub(crate) fn compute_roots(&self, inputs: &Batch, word_count: usize, roots: &mut Batch) {
+    pub(crate) fn compute_roots(&self, inputs: &WordBatch, word_count: usize, roots: &mut WordBatch) {
         // SAFETY: `detect_kernel` creates a kernel only if the CPU has the function's target features.
         unsafe { (self.compute_roots)(inputs, word_count, roots) }
     }
 
     /// Squares each of `inputs`.
-    pub(crate) fn compute_squares(&self, inputs: &Batch, squares: &mut Batch) {
+    pub(crate) fn compute_squares(&self, inputs: &WordBatch, squares: &mut WordBatch) {
         // SAFETY: As in `compute_roots`.
         unsafe { (self.compute_squares)(inputs, squares) }
     }
 
     /// Runs [`sloth::decode_batch`].
-    pub(crate) fn decode_batch(&self, words: &mut Batch) {
+    pub(crate) fn decode_batch(&self, words: &mut WordBatch) {
         // SAFETY: As in `compute_roots`.
         unsafe { (self.decode_batch)(words) }
     }
@@ -186,7 +186,7 @@ const ROOT_CHAIN: [(u32, usize); 12] =
 
 /// Runs `WAYS` independent chains at a time, so that one chain's carries overlap another's multiplications.
 #[inline(always)]
-fn exponentiate_batch<E: Elements, const WAYS: usize>(inputs: &Batch, word_count: usize, roots: &mut Batch) {
+fn exponentiate_batch<E: Elements, const WAYS: usize>(inputs: &WordBatch, word_count: usize, roots: &mut WordBatch) {
     const { assert!(WAYS <= 4 && WORD_COUNT.is_multiple_of(WAYS * E::LANE_COUNT)) };
     for start in (0..word_count).step_by(WAYS * E::LANE_COUNT) {
         let mut powers = [E::load(inputs); WAYS];
@@ -214,7 +214,7 @@ fn exponentiate_batch<E: Elements, const WAYS: usize>(inputs: &Batch, word_count
 }
 
 #[inline(always)]
-fn square_batch<E: Elements>(inputs: &Batch, squares: &mut Batch) {
+fn square_batch<E: Elements>(inputs: &WordBatch, squares: &mut WordBatch) {
     for (inputs, squares) in inputs.chunks_exact(E::LANE_COUNT).zip(squares.chunks_exact_mut(E::LANE_COUNT)) {
         E::load(inputs).square().store(squares);
     }

@@ -11,7 +11,7 @@ use zinvault_consensus::finality::{FinalityMessage, VoteBatch};
 
 use super::NodeIndex;
 use super::inbox::{GROUP_INTERVAL_MS, Packet, Route};
-use super::network::Network;
+use super::network::SimulatedNetwork;
 use super::node::Node;
 
 /// The nodes that gossip from one origin reaches, each after its delay, nearest first.
@@ -32,7 +32,7 @@ pub(super) struct BulkGossip {
 }
 
 impl BulkGossip {
-    pub fn update_delays(&mut self, network: &Network) {
+    pub fn update_delays(&mut self, network: &SimulatedNetwork) {
         let list_receivers = |origin| {
             let delays_ms = network.compute_gossip_delays_ms(origin, GROUP_INTERVAL_MS as u16 / 2).into_iter().zip(0..);
             let is_receiver = |&(delay_ms, index): &(u16, u16)| delay_ms < u16::MAX && usize::from(index) != origin;
@@ -54,7 +54,7 @@ impl BulkGossip {
     }
 
     /// Puts all that has arrived since the last call into the inboxes, and returns the nodes that got something.
-    pub fn deliver_arrivals(&mut self, now_ms: u64, nodes: &mut [Node], network: &Network) -> Vec<NodeIndex> {
+    pub fn deliver_arrivals(&mut self, now_ms: u64, nodes: &mut [Node], network: &SimulatedNetwork) -> Vec<NodeIndex> {
         let mut arrivals = vec![Vec::new(); nodes.len()];
         for Transmission { packet, sent_ms, receivers, delivered_count } in &mut self.in_flight {
             let has_arrived = |(delay_ms, _): &&(u16, u16)| *sent_ms + u64::from(*delay_ms) <= now_ms;

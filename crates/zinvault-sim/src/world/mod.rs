@@ -36,7 +36,7 @@ use self::events::{Event, EventQueue};
 use self::holder::TicketCache;
 pub(crate) use self::holder::commit_to_ticket;
 pub use self::machine::{Machine, Usage};
-pub use self::network::Network;
+pub use self::network::SimulatedNetwork;
 pub use self::node::Node;
 pub use self::streams::StreamKind;
 use self::streams::StreamWindows;
@@ -53,7 +53,7 @@ const MEMOIZED_BLOCK_COUNT: u64 = 32;
 pub struct World {
     pub config: WorldConfig,
     pub nodes: Vec<Node>,
-    pub network: Network,
+    pub network: SimulatedNetwork,
     pub content: Content,
     /// The only source of randomness.
     pub random: ChaCha8Rng,
@@ -103,7 +103,7 @@ impl World {
         let nodes: Vec<_> = (0..config.node_count).map(|index| Node::new(index, &config)).collect();
         let is_bulk = config.detail == Detail::Bulk;
         let mut world = Self {
-            network: Network::new(&config, &mut random),
+            network: SimulatedNetwork::new(&config, &mut random),
             content: Content::new(&genesis),
             random,
             final_state: genesis_state.clone(),

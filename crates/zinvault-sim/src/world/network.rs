@@ -16,7 +16,7 @@ const MESH_PEER_COUNT: usize = 4;
 
 /// Who can reach whom, and how fast. Any two nodes can exchange direct messages; gossip uses the overlay.
 #[derive(Debug)]
-pub struct Network {
+pub struct SimulatedNetwork {
     /// For each node, the delays to the nodes with a lower index.
     pub(super) delays_ms: Vec<Vec<u16>>,
     peers: Vec<Vec<NodeIndex>>,
@@ -43,7 +43,7 @@ fn add_edge(neighbors: &mut [Vec<NodeIndex>], first: NodeIndex, second: NodeInde
     }
 }
 
-impl Network {
+impl SimulatedNetwork {
     pub(crate) fn new(config: &WorldConfig, random: &mut impl Rng) -> Self {
         let node_count = config.node_count;
         let build_row = |first| (0..first).map(|second| config.compute_link_delay_ms(first, second) as u16).collect();

@@ -13,7 +13,7 @@ use zinvault_ledger::file_keys::FileKey;
 use zinvault_ledger::state::State;
 use zinvault_ledger::test_utils::derive_operator_keyring;
 use zinvault_net::faults::FaultConfig;
-use zinvault_net::{Network, NetworkConfig, Protocol};
+use zinvault_net::{NetworkConfig, PeerNetwork, Protocol};
 use zinvault_node::transfer::{MAX_ITEM_COUNT, Query, Refusal, Request};
 use zinvault_store::index::test_utils::generate_file_id;
 
@@ -41,7 +41,7 @@ pub fn start_voter(
         faults,
     };
     drop(listener);
-    let (network, service) = Network::start(config, &derive_operator_keyring(key_index))?;
+    let (network, service) = PeerNetwork::start(config, &derive_operator_keyring(key_index))?;
     let tip = BlockRef { height: state.height(), hash: state.tip_hash() };
     let reply = Message::Status { status: Status { finalized: tip, tip, tip_witness_rank: 0 }, expects_reply: false };
     tasks.spawn(service);
@@ -64,7 +64,7 @@ pub fn start_voter(
     Ok(())
 }
 
-async fn serve_file_keys(network: Network) {
+async fn serve_file_keys(network: PeerNetwork) {
     loop {
         let inbound = network.next_request(Protocol::Replica).await;
         tokio::task::spawn_blocking(move || {

@@ -10,7 +10,7 @@ use zinvault_consensus::{ChainBlock, Message};
 use zinvault_ledger::certificate::VoteKind;
 use zinvault_ledger::genesis::Genesis;
 use zinvault_ledger::test_utils::derive_operator_keyring;
-use zinvault_net::{Network, NetworkConfig, Topic};
+use zinvault_net::{NetworkConfig, PeerNetwork, Topic};
 use zinvault_node::config::NodeConfig;
 
 use crate::common::generator::Generator;
@@ -71,7 +71,7 @@ pub fn schedule_interval(
 }
 
 /// Connects the neighbors to the node of `config`.
-pub fn start_neighbors(genesis: &Genesis, config: &NodeConfig) -> Result<Vec<Network>> {
+pub fn start_neighbors(genesis: &Genesis, config: &NodeConfig) -> Result<Vec<PeerNetwork>> {
     let network_config = NetworkConfig {
         network_id: genesis.compute_network_id(),
         listen_address: ([127, 0, 0, 1], 0).into(),
@@ -85,7 +85,7 @@ pub fn start_neighbors(genesis: &Genesis, config: &NodeConfig) -> Result<Vec<Net
         faults: config.devnet.clone(),
     };
     let start_neighbor = |index| {
-        let (network, service) = Network::start(network_config.clone(), &derive_operator_keyring(index))?;
+        let (network, service) = PeerNetwork::start(network_config.clone(), &derive_operator_keyring(index))?;
         tokio::spawn(service);
         Ok(network)
     };
@@ -93,7 +93,7 @@ pub fn start_neighbors(genesis: &Genesis, config: &NodeConfig) -> Result<Vec<Net
 }
 
 /// Publishes one interval's messages from every neighbor.
-pub async fn replay_interval(neighbors: &[Network], schedule: &[ScheduledMessage], started_at: Instant) {
+pub async fn replay_interval(neighbors: &[PeerNetwork], schedule: &[ScheduledMessage], started_at: Instant) {
     let mut sends = Vec::new();
     for (message_index, (offset, topic, body)) in schedule.iter().enumerate() {
         for (index, neighbor) in neighbors.iter().enumerate() {

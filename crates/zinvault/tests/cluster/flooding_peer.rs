@@ -16,7 +16,7 @@ use zinvault_ledger::codec::{encode, hash_value};
 use zinvault_ledger::crypto::{Keyring, PublicKey};
 use zinvault_ledger::genesis::Genesis;
 use zinvault_ledger::state::State;
-use zinvault_net::{Network, NetworkConfig, Protocol, Topic};
+use zinvault_net::{NetworkConfig, PeerNetwork, Protocol, Topic};
 use zinvault_node::config::NodeConfig;
 
 use crate::harness::{Devnet, generate_content, wait_until};
@@ -103,7 +103,7 @@ fn build_valid_body(channel: Channel, sequence: u64) -> Vec<u8> {
 
 /// One identity, which floods one channel of the target node. Its gossip also reaches the other nodes.
 struct FloodingPeer {
-    network: Network,
+    network: PeerNetwork,
     channel: Channel,
     build_body: BodyBuilder,
 }
@@ -161,7 +161,7 @@ fn get_counter(devnet: &Devnet, name: &str) -> u64 {
 }
 
 /// Starts a peer that is no operator, and has it dial the target node.
-pub fn start_mock_peer(devnet: &Devnet, runtime: &tokio::runtime::Runtime, keyring: &Keyring) -> Network {
+pub fn start_mock_peer(devnet: &Devnet, runtime: &tokio::runtime::Runtime, keyring: &Keyring) -> PeerNetwork {
     let (node, genesis) =
         (&devnet.cluster.nodes[TARGET_NODE], zinvault_client::read_genesis(&devnet.cluster.genesis).unwrap());
     let config = NetworkConfig {
@@ -178,7 +178,7 @@ pub fn start_mock_peer(devnet: &Devnet, runtime: &tokio::runtime::Runtime, keyri
         faults: NodeConfig::read_file(&node.config).unwrap().devnet,
     };
     let _guard = runtime.enter();
-    let (network, service) = Network::start(config, keyring).unwrap();
+    let (network, service) = PeerNetwork::start(config, keyring).unwrap();
     runtime.spawn(service);
     network
 }

@@ -6,19 +6,19 @@ use zinvault_ledger::batch::{Batch, MAX_BATCH_RECORDS};
 use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::test_utils::{GENESIS_TIMESTAMP_MS, TestChain, derive_account_id};
 
-use super::network::{ALL_NODES, Network, OBSERVER};
+use super::network::{ALL_NODES, OBSERVER, TestNetwork};
 use super::{build_config, derive_peer_id};
 use crate::message::TARGET_MESSAGE_LENGTH;
 use crate::*;
 
-fn restart_with_empty_disk(network: &mut Network, index: usize) {
+fn restart_with_empty_disk(network: &mut TestNetwork, index: usize) {
     network.nodes[index].store = MemoryStore::default();
     network.start_nodes([index]);
 }
 
 #[test]
 fn node_with_an_empty_disk_signs_nothing_until_it_has_caught_up() {
-    let mut network = Network::start();
+    let mut network = TestNetwork::start();
     network.wait_until_final(ALL_NODES, 14);
     network.partition_at(2);
     network.run_for(200);
@@ -37,7 +37,7 @@ fn node_with_an_empty_disk_signs_nothing_until_it_has_caught_up() {
 
 #[test]
 fn node_without_peers_is_never_synced() {
-    let mut network = Network::start();
+    let mut network = TestNetwork::start();
     network.wait_until_final(ALL_NODES, 2);
     network.stop_nodes(ALL_NODES);
     network.run_for(200);
@@ -83,7 +83,7 @@ fn statuses_of_voters_that_the_node_drew_make_it_synced_at_once_and_those_of_oth
 
 #[test]
 fn node_without_a_mark_abstains_until_a_newer_certificate() {
-    let mut network = Network::start();
+    let mut network = TestNetwork::start();
     network.wait_until_final(ALL_NODES, 2);
     network.stop_nodes(0..3);
     network.run_for(2_000);
@@ -102,7 +102,7 @@ fn node_without_a_mark_abstains_until_a_newer_certificate() {
 
 #[test]
 fn peers_that_claim_a_long_chain_and_serve_nothing_do_not_block_sync() {
-    let mut network = Network::start();
+    let mut network = TestNetwork::start();
     network.filter = Box::new(|from, _, mut message| {
         match &mut message {
             Message::Status { status, .. } if from < 3 => status.finalized.height += 1_000_000,
@@ -123,7 +123,7 @@ fn peers_that_claim_a_long_chain_and_serve_nothing_do_not_block_sync() {
 
 #[test]
 fn node_takes_a_verified_snapshot_when_peers_have_pruned_the_blocks() {
-    let mut network = Network::start();
+    let mut network = TestNetwork::start();
     let volume_id = network.upload_file(1);
     network.wait_until_saved(ALL_NODES, volume_id);
     network.partition_at(1);
@@ -152,7 +152,7 @@ fn node_takes_a_verified_snapshot_when_peers_have_pruned_the_blocks() {
 
 #[test]
 fn synced_node_catches_up_when_no_peer_has_the_proof_of_its_voter_set() {
-    let mut network = Network::start();
+    let mut network = TestNetwork::start();
     network.wait_until_final(ALL_NODES, 2);
     network.partition_at(1);
     network.wait_until_final(1..ALL_NODES.end, 40);
@@ -168,7 +168,7 @@ fn synced_node_catches_up_when_no_peer_has_the_proof_of_its_voter_set() {
 
 #[test]
 fn block_larger_than_a_message_is_pulled_and_downloaded_in_parts() {
-    let mut network = Network::start();
+    let mut network = TestNetwork::start();
     network.wait_until_final(ALL_NODES, 1);
     network.stop_nodes([OBSERVER]);
     network.filter = Box::new(|_, to, message| (to != 1 || !matches!(message, Message::Batch(_))).then_some(message));
@@ -192,7 +192,7 @@ fn block_larger_than_a_message_is_pulled_and_downloaded_in_parts() {
 
 #[test]
 fn node_without_a_mark_and_with_a_slow_clock_does_not_resume_on_old_certificates() {
-    let mut network = Network::start();
+    let mut network = TestNetwork::start();
     network.stop_nodes(5..OBSERVER);
     network.wait_until_final(0..5, 9);
     // The others have no quorum without node 0, so every certificate is older than its restart.
@@ -218,7 +218,7 @@ fn node_without_a_mark_and_with_a_slow_clock_does_not_resume_on_old_certificates
 #[test]
 fn node_that_catches_up_needs_a_lock_quorum_or_the_conflict_wait() {
     for (online_count, prunes_blocks) in [(5, false), (5, true), (6, false), (6, true)] {
-        let mut network = Network::start();
+        let mut network = TestNetwork::start();
         network.nodes.iter_mut().for_each(|node| node.config.snapshot_interval = 1 + 15 * u64::from(!prunes_blocks));
         network.start_nodes(ALL_NODES);
         network.stop_nodes(online_count..ALL_NODES.end);
@@ -234,7 +234,7 @@ fn node_that_catches_up_needs_a_lock_quorum_or_the_conflict_wait() {
 
 #[test]
 fn voters_that_report_false_tips_do_not_prolong_an_abstention_indefinitely() {
-    let mut network = Network::start();
+    let mut network = TestNetwork::start();
     network.wait_until_final(ALL_NODES, 2);
     network.filter = Box::new(|from, _, mut message| {
         if let (1 | 2, Message::Status { status, .. }) = (from, &mut message) {
@@ -251,7 +251,7 @@ fn voters_that_report_false_tips_do_not_prolong_an_abstention_indefinitely() {
 /// A node outside the voter set gets only lock quorums, and no certificate of a round.
 #[test]
 fn operator_without_weight_ends_its_abstention() {
-    let mut network = Network::start();
+    let mut network = TestNetwork::start();
     network.wait_until_final(ALL_NODES, 2);
     network.nodes[OBSERVER].config.keyrings = vec![zinvault_ledger::test_utils::derive_operator_keyring(OBSERVER)];
     network.nodes[OBSERVER].mark = None;

@@ -2,18 +2,18 @@
 
 use std::ops::Range;
 
-use super::network::{ALL_NODES, Network};
+use super::network::{ALL_NODES, TestNetwork};
 use crate::{Message, NodeFault};
 
 const DAY_MS: u64 = 86_400_000;
 
-fn start_network() -> Network {
-    let mut network = Network::start();
+fn start_network() -> TestNetwork {
+    let mut network = TestNetwork::start();
     network.wait_until_final(ALL_NODES, 2);
     network
 }
 
-fn set_offsets(network: &mut Network, indices: Range<usize>, offset_ms: u64) {
+fn set_offsets(network: &mut TestNetwork, indices: Range<usize>, offset_ms: u64) {
     for index in indices {
         network.drive_node(index, |engine, _| engine.set_unix_offset(offset_ms as i64));
     }
@@ -61,7 +61,7 @@ fn only_a_short_step_applies_soon_if_finality_stalls() {
 }
 
 /// Finalizes blocks on clocks that are `error_ms` ahead from the start, and then corrects the clocks.
-fn start_ahead_and_correct(error_ms: u64) -> Network {
+fn start_ahead_and_correct(error_ms: u64) -> TestNetwork {
     let mut network = start_network();
     network.stop_nodes(ALL_NODES);
     network.run_for(error_ms);
@@ -71,7 +71,7 @@ fn start_ahead_and_correct(error_ms: u64) -> Network {
     network
 }
 
-fn set_clocks_back(network: &mut Network, indices: Range<usize>, error_ms: u64) {
+fn set_clocks_back(network: &mut TestNetwork, indices: Range<usize>, error_ms: u64) {
     for index in indices {
         network.drive_node(index, |engine, _| engine.set_unix_offset(-(error_ms as i64)));
     }

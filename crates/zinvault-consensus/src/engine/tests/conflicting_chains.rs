@@ -5,14 +5,14 @@ use std::sync::Arc;
 use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::test_utils::TestChain;
 
-use super::network::{ALL_NODES, Network, OBSERVER};
+use super::network::{ALL_NODES, OBSERVER, TestNetwork};
 use super::{CONFIRMATION_DEPTH, OPERATOR_COUNT, start_chain};
 use crate::*;
 
 /// Starts a network whose voter set outlasts the test.
-fn start_network(snapshot_interval: u64) -> Network {
+fn start_network(snapshot_interval: u64) -> TestNetwork {
     let parameters = Parameters { epoch_ms: 240_000, ..start_chain().genesis.parameters };
-    let mut network = Network::start_from_chain(TestChain::new(parameters, OPERATOR_COUNT, 1));
+    let mut network = TestNetwork::start_from_chain(TestChain::new(parameters, OPERATOR_COUNT, 1));
     network.nodes.iter_mut().for_each(|node| node.config.snapshot_interval = snapshot_interval);
     network.start_nodes(ALL_NODES);
     network
@@ -20,7 +20,7 @@ fn start_network(snapshot_interval: u64) -> Network {
 
 /// Restarts the observer over `2 * CONFIRMATION_DEPTH` blocks above the voters, on another chain.
 /// `filter` applies to the messages that the observer sends or receives.
-fn run_conflict(snapshot_interval: u64, filter: fn(Message) -> Option<Message>) -> Network {
+fn run_conflict(snapshot_interval: u64, filter: fn(Message) -> Option<Message>) -> TestNetwork {
     let mut higher = start_network(snapshot_interval);
     higher.wait_until_final(ALL_NODES, 6 * CONFIRMATION_DEPTH);
     let mut network = start_network(snapshot_interval);
@@ -41,7 +41,7 @@ fn run_conflict(snapshot_interval: u64, filter: fn(Message) -> Option<Message>) 
     network
 }
 
-fn count_halted_nodes(network: &Network) -> usize {
+fn count_halted_nodes(network: &TestNetwork) -> usize {
     network.nodes.iter().filter(|node| node.has_conflict_evidence).count()
 }
 

@@ -11,7 +11,7 @@ use zinvault_ledger::test_utils::{TestChain, derive_account_id, derive_operator_
 use zinvault_ledger::version::{MIN_LIVE_VERSION, is_live};
 
 use super::OPERATOR_COUNT;
-use super::network::{ALL_NODES, Network, OBSERVER};
+use super::network::{ALL_NODES, OBSERVER, TestNetwork};
 use crate::engine::finalize::build_finality_proof;
 use crate::finality::VoteMark;
 use crate::*;
@@ -20,7 +20,7 @@ type WitnessedBlock = (Arc<ChainBlock>, WitnessProof);
 
 /// A network whose stores are written as an earlier release would have.
 struct OldNetwork {
-    network: Network,
+    network: TestNetwork,
     chain: TestChain,
     /// From height 1.
     blocks: Vec<WitnessedBlock>,
@@ -36,7 +36,7 @@ impl OldNetwork {
         let parameters = Parameters { epoch_ms: 12_000, ..Parameters::dev() };
         let parameters = if version == 1 { parameters.to_version1() } else { parameters.to_version(version) };
         let chain = TestChain::new(parameters, OPERATOR_COUNT, 1);
-        let mut network = Network::start_from_chain(chain.clone());
+        let mut network = TestNetwork::start_from_chain(chain.clone());
         network.stop_nodes(ALL_NODES);
         network.nodes.iter_mut().for_each(|node| node.config.upgrade_notice_ms = Some(u64::MAX));
         Self { network, chain, blocks: Vec::new() }

@@ -9,11 +9,11 @@ use proptest::sample::Index;
 use proptest::test_runner::{RngSeed, TestRunner};
 
 use super::derive_peer_id;
-use super::network::{ALL_NODES, Network, OBSERVER};
+use super::network::{ALL_NODES, OBSERVER, TestNetwork};
 use crate::{Delivery, MemoryStore, Message};
 
 /// Runs a lossy network in which a node syncs from a snapshot, and returns one encoded message per kind and length.
-fn record_messages(network: &mut Network) -> Vec<Vec<u8>> {
+fn record_messages(network: &mut TestNetwork) -> Vec<Vec<u8>> {
     let recorded = Rc::new(RefCell::new(BTreeMap::new()));
     let recorder = recorded.clone();
     network.filter = Box::new(move |_, _, message| {
@@ -33,7 +33,7 @@ fn record_messages(network: &mut Network) -> Vec<Vec<u8>> {
 
 #[test]
 fn damaged_messages_decode_canonically_or_fail_and_the_node_keeps_following() {
-    let mut network = Network::start();
+    let mut network = TestNetwork::start();
     let messages = record_messages(&mut network);
     let network = RefCell::new(network);
     let peer_id = derive_peer_id(1);

@@ -4,7 +4,7 @@ use zinvault_ledger::ids::AccountId;
 use zinvault_ledger::records::{AccountAction, OperatorAction, ProvenKeys};
 use zinvault_ledger::test_utils::{derive_operator_id, derive_operator_keyring, derive_owner_keyring};
 
-use super::network::{ALL_NODES, Network, OBSERVER};
+use super::network::{ALL_NODES, OBSERVER, TestNetwork};
 use super::{CONFIRMATION_DEPTH, OPERATOR_COUNT};
 use crate::{ChainView, MemoryStore, Message, NodeFault, PauseReason};
 
@@ -15,7 +15,7 @@ fn get_last_interval_ms(view: &ChainView) -> u64 {
 
 #[test]
 fn lone_upload_on_an_idle_network_is_buried_at_full_pace_and_blocks_slow_again() {
-    let mut network = Network::start();
+    let mut network = TestNetwork::start();
     let idle_interval_ms = network.chain.genesis.parameters.idle_interval_ms();
     network.wait_for_views(ALL_NODES, |view| get_last_interval_ms(view) >= idle_interval_ms);
     let volume_id = network.upload_file(0);
@@ -27,7 +27,7 @@ fn lone_upload_on_an_idle_network_is_buried_at_full_pace_and_blocks_slow_again()
 
 #[test]
 fn link_delay_report_waits_for_the_next_idle_block() {
-    let mut network = Network::start();
+    let mut network = TestNetwork::start();
     let (operator_id, idle_interval_ms) = (derive_operator_id(0), network.chain.genesis.parameters.idle_interval_ms());
     network.wait_for_views(ALL_NODES, |view| get_last_interval_ms(view) >= idle_interval_ms);
     network.chain.state = network.get_view(0).tip.state.clone();
@@ -42,7 +42,7 @@ fn link_delay_report_waits_for_the_next_idle_block() {
 
 #[test]
 fn dead_witnesses_and_lost_messages_only_cost_time() {
-    let mut network = Network::start();
+    let mut network = TestNetwork::start();
     network.loss_rate = 0.3;
     let volume_id = network.upload_file(0);
     network.wait_until_saved(ALL_NODES, volume_id);
@@ -53,7 +53,7 @@ fn dead_witnesses_and_lost_messages_only_cost_time() {
 
 #[test]
 fn node_without_gossip_follows_by_pulling() {
-    let mut network = Network::start();
+    let mut network = TestNetwork::start();
     network.filter = Box::new(|_, to, message| {
         let is_pushed = matches!(message, Message::Batch(_) | Message::Candidate { .. } | Message::Finality(_));
         (to != OBSERVER || !is_pushed).then_some(message)
@@ -64,7 +64,7 @@ fn node_without_gossip_follows_by_pulling() {
 
 #[test]
 fn partition_without_a_quorum_stalls_at_the_cap_and_the_reorg_loses_no_batch() {
-    let mut network = Network::start();
+    let mut network = TestNetwork::start();
     network.wait_until_final(ALL_NODES, 2);
     network.partition_at(3);
     network.run_for(2_000);
@@ -86,7 +86,7 @@ fn partition_without_a_quorum_stalls_at_the_cap_and_the_reorg_loses_no_batch() {
 
 #[test]
 fn network_recovers_from_power_losses_that_last_a_day() {
-    let mut network = Network::start();
+    let mut network = TestNetwork::start();
     for round in 1..=12 {
         let height = network.get_view(0).tip.block.height;
         network.wait_until_final(ALL_NODES, height + 1);
@@ -103,7 +103,7 @@ fn network_recovers_from_power_losses_that_last_a_day() {
 
 #[test]
 fn all_operators_rotate_their_keys_and_a_new_node_follows_from_genesis() {
-    let mut network = Network::start();
+    let mut network = TestNetwork::start();
     let derive_new_keyring = |index| derive_operator_keyring(100 + index);
     (0..OPERATOR_COUNT).for_each(|index| network.nodes[index].config.keyrings.push(derive_new_keyring(index)));
     network.start_nodes(ALL_NODES);
@@ -131,9 +131,9 @@ fn all_operators_rotate_their_keys_and_a_new_node_follows_from_genesis() {
 #[test]
 fn correcting_three_of_seven_clocks_just_after_the_sync_does_not_pause_finality() {
     for offset_ms in [60_000, -60_000] {
-        let mut network = Network::start();
+        let mut network = TestNetwork::start();
         network.wait_until_final(ALL_NODES, 2);
-        let set_offsets = |network: &mut Network, offset_ms| {
+        let set_offsets = |network: &mut TestNetwork, offset_ms| {
             for index in 0..3 {
                 network.drive_node(index, |engine, _| engine.set_unix_offset(offset_ms));
             }
@@ -150,7 +150,7 @@ fn correcting_three_of_seven_clocks_just_after_the_sync_does_not_pause_finality(
 
 #[test]
 fn node_with_a_wrong_clock_follows_the_chain_and_reports_its_clock() {
-    let mut network = Network::start();
+    let mut network = TestNetwork::start();
     for (index, offset_ms) in [(0, 60_500), (1, -60_500)] {
         network.drive_node(index, |engine, _| engine.set_unix_offset(offset_ms));
     }
@@ -169,7 +169,7 @@ fn node_with_a_wrong_clock_follows_the_chain_and_reports_its_clock() {
 
 #[test]
 fn blocks_that_arrive_late_at_once_are_no_sign_of_a_wrong_clock() {
-    let mut network = Network::start();
+    let mut network = TestNetwork::start();
     network.wait_until_final(ALL_NODES, 8);
     let fault = network.drive_node(0, |engine, now_ms| {
         let time_unit_ms = engine.timing.time_unit_ms;
@@ -187,7 +187,7 @@ fn blocks_that_arrive_late_at_once_are_no_sign_of_a_wrong_clock() {
 
 #[test]
 fn node_whose_replies_go_to_another_process_reports_that() {
-    let mut network = Network::start();
+    let mut network = TestNetwork::start();
     network.wait_until_final(ALL_NODES, 1);
     network.filter = Box::new(|_, to, message| (to != 0 || message.get_topic().is_some()).then_some(message));
     network.run_for(3 * network.chain.genesis.parameters.time_unit_ms());
@@ -198,7 +198,7 @@ fn node_whose_replies_go_to_another_process_reports_that() {
 
 #[test]
 fn node_that_sees_new_votes_of_its_key_abstains_and_reports_a_duplicate() {
-    let mut network = Network::start();
+    let mut network = TestNetwork::start();
     network.nodes[OBSERVER].config.keyrings = vec![derive_operator_keyring(0)];
     network.start_nodes([OBSERVER]);
     // The second process gets votes but no blocks, so the first one always signs earlier.

@@ -2,7 +2,7 @@
 
 use zinvault_ledger::certificate::VoteKind;
 
-use super::network::{ALL_NODES, Network};
+use super::network::{ALL_NODES, TestNetwork};
 use crate::finality::FinalityMessage;
 use crate::{MemoryStore, Message};
 
@@ -10,7 +10,7 @@ use crate::{MemoryStore, Message};
 const QUORUM_SIZE: usize = 5;
 
 /// Stops all nodes outside the quorum, restarts node 0 on an empty disk, and waits for new final blocks.
-fn assert_progress_after_disk_loss(mut network: Network) {
+fn assert_progress_after_disk_loss(mut network: TestNetwork) {
     let tip_height = network.get_view(1).tip.block.height;
     network.stop_nodes((QUORUM_SIZE..ALL_NODES.end).chain([0]));
     network.run_for(1_000);
@@ -23,7 +23,7 @@ fn assert_progress_after_disk_loss(mut network: Network) {
 
 #[test]
 fn vote_for_a_block_that_only_the_lost_disk_had_still_counts() {
-    let mut network = Network::start();
+    let mut network = TestNetwork::start();
     network.wait_for_views(0..QUORUM_SIZE, |view| {
         view.tip.state.is_idle() && view.finalized.block.height > 2 && view.tip.block == view.finalized.block
     });
@@ -41,7 +41,7 @@ fn vote_for_a_block_that_only_the_lost_disk_had_still_counts() {
 /// Node 5 completes a round with a precommit that nobody receives, and only node 0 gets its certificate.
 #[test]
 fn voter_completes_a_round_that_it_skipped_on_a_certificate_that_is_lost() {
-    let mut network = Network::start();
+    let mut network = TestNetwork::start();
     network.stop_nodes(QUORUM_SIZE + 1..ALL_NODES.end);
     network.wait_until_final(0..QUORUM_SIZE, 2);
     network.filter = Box::new(|from, to, message| {
@@ -64,7 +64,7 @@ fn voter_completes_a_round_that_it_skipped_on_a_certificate_that_is_lost() {
 
 #[test]
 fn witness_proofs_of_a_lost_mark_start_no_second_abstention() {
-    let mut network = Network::start();
+    let mut network = TestNetwork::start();
     while network.nodes[0].mark.as_ref().is_some_and(|mark| !(1..=mark.finalized_height).contains(&mark.witness_height))
     {
         network.run_for(50);
@@ -80,7 +80,7 @@ fn witness_proofs_of_a_lost_mark_start_no_second_abstention() {
 
 #[test]
 fn unsynced_node_reports_that_its_only_peer_has_no_further_block() {
-    let mut network = Network::start();
+    let mut network = TestNetwork::start();
     network.wait_until_final(ALL_NODES, 4);
     network.stop_nodes(ALL_NODES);
     network.nodes[..2].iter_mut().for_each(|node| node.store = MemoryStore::default());
@@ -94,7 +94,7 @@ fn unsynced_node_reports_that_its_only_peer_has_no_further_block() {
 
 #[test]
 fn backup_from_before_the_loss_of_a_mark_does_not_override_the_new_mark() {
-    let mut network = Network::start();
+    let mut network = TestNetwork::start();
     network.wait_until_final(ALL_NODES, 40);
     let backup = network.nodes[0].store.clone();
     (network.nodes[0].mark, network.nodes[0].store) = (None, MemoryStore::default());

@@ -8,7 +8,7 @@ use zinvault_ledger::light::FinalityProof;
 use zinvault_ledger::test_utils::derive_operator_id;
 
 use super::derive_peer_id;
-use super::network::{ALL_NODES, Network, OBSERVER};
+use super::network::{ALL_NODES, OBSERVER, TestNetwork};
 use crate::finality::FinalityMessage;
 use crate::{Delivery, JournalRecord, MemoryStore, Message, PauseReason, Restart, RestoreError};
 
@@ -16,7 +16,7 @@ pub(super) const SURVIVORS: std::ops::Range<usize> = 3..ALL_NODES.end;
 
 #[test]
 fn survivors_continue_from_the_last_final_block_and_old_proofs_stay_valid() {
-    let mut network = Network::start();
+    let mut network = TestNetwork::start();
     let volume_id = network.upload_file(0);
     network.wait_until_saved(ALL_NODES, volume_id);
     // One survivor misses the last final blocks, and has to reach the base before it can take part.
@@ -55,7 +55,7 @@ fn survivors_continue_from_the_last_final_block_and_old_proofs_stay_valid() {
 
 #[test]
 fn base_below_the_last_final_block_is_refused() {
-    let mut network = Network::start();
+    let mut network = TestNetwork::start();
     network.wait_until_final(ALL_NODES, 1);
     let base = network.get_view(3).finalized.block;
     network.wait_until_final(ALL_NODES, base.height + 1);
@@ -65,7 +65,7 @@ fn base_below_the_last_final_block_is_refused() {
 
 #[test]
 fn survivors_that_have_voted_on_too_low_a_base_continue_from_a_higher_one() {
-    let mut network = Network::start();
+    let mut network = TestNetwork::start();
     network.wait_until_final(ALL_NODES, 2);
     let lost_ids = Vec::from_iter((0..3).map(derive_operator_id));
     let low_base = (3..5).map(|index| network.get_view(index).get_certified_block()).max().unwrap();
@@ -86,7 +86,7 @@ fn survivors_that_have_voted_on_too_low_a_base_continue_from_a_higher_one() {
 /// Like voters of a conflicting chain, most survivors have marks far above the base, and have moved their chains aside.
 #[test]
 fn survivors_with_marks_of_a_conflicting_chain_vote_again_from_the_base() {
-    let mut network = Network::start();
+    let mut network = TestNetwork::start();
     network.wait_until_final(ALL_NODES, 2);
     network.partition_at(OBSERVER);
     network.wait_until_final(0..OBSERVER, 30);
@@ -108,7 +108,7 @@ fn survivors_with_marks_of_a_conflicting_chain_vote_again_from_the_base() {
 
 /// Configures the survivors' restart as `docs/operations/recovery.md` describes, and returns the height of its base.
 /// Without `uses_precommits`, the base is the highest certified block.
-pub(super) fn configure_restart(network: &mut Network, uses_precommits: bool) -> u64 {
+pub(super) fn configure_restart(network: &mut TestNetwork, uses_precommits: bool) -> u64 {
     let running = SURVIVORS.filter(|&index| network.nodes[index].engine.is_some());
     let views = Vec::from_iter(running.map(|index| network.get_view(index)));
     let certified = views.iter().map(|view| view.get_certified_block()).max().unwrap();
@@ -122,7 +122,7 @@ pub(super) fn configure_restart(network: &mut Network, uses_precommits: bool) ->
 
 #[test]
 fn replayed_blocks_of_the_dropped_chain_make_no_survivor_abstain() {
-    let mut network = Network::start();
+    let mut network = TestNetwork::start();
     network.wait_until_final(ALL_NODES, 2);
     network.stop_nodes(0..3);
     network.wait_for_views(SURVIVORS, |view| matches!(view.pause_reason, Some(PauseReason::NoQuorum { .. })));
@@ -146,7 +146,7 @@ fn replayed_blocks_of_the_dropped_chain_make_no_survivor_abstain() {
 
 #[test]
 fn block_that_only_the_lost_operators_finalized_by_locks_stays_on_the_chain() {
-    let mut network = Network::start();
+    let mut network = TestNetwork::start();
     network.wait_until_final(ALL_NODES, 2);
     network.filter = Box::new(|from, to, message| {
         let has_locks = match &message {
@@ -169,7 +169,7 @@ fn block_that_only_the_lost_operators_finalized_by_locks_stays_on_the_chain() {
 #[test]
 fn survivor_takes_neither_blocks_nor_a_snapshot_of_the_dropped_chain() {
     for prunes_blocks in [false, true] {
-        let mut network = Network::start();
+        let mut network = TestNetwork::start();
         network.nodes[0].config.snapshot_interval = 1;
         network.start_nodes([0]);
         network.wait_until_final(ALL_NODES, 2);
@@ -194,7 +194,7 @@ fn survivor_takes_neither_blocks_nor_a_snapshot_of_the_dropped_chain() {
 
 #[test]
 fn lock_quorums_after_a_restart_have_every_online_survivor() {
-    let mut network = Network::start();
+    let mut network = TestNetwork::start();
     network.wait_until_final(ALL_NODES, 2);
     let base = ALL_NODES.map(|index| network.get_view(index).get_certified_block()).max().unwrap();
     network.stop_nodes(ALL_NODES);
@@ -213,7 +213,7 @@ fn lock_quorums_after_a_restart_have_every_online_survivor() {
 
 #[test]
 fn lost_operator_among_much_later_voters_does_not_mark_the_dropped_chain() {
-    let mut network = Network::start();
+    let mut network = TestNetwork::start();
     network.wait_until_final(ALL_NODES, 2);
     let base = network.get_view(0).finalized.clone();
     network.wait_until_final(ALL_NODES, 20);
@@ -233,7 +233,7 @@ fn lost_operator_among_much_later_voters_does_not_mark_the_dropped_chain() {
 
 #[test]
 fn new_node_is_not_synced_until_it_trusts_a_restart_by_under_a_third() {
-    let mut network = Network::start();
+    let mut network = TestNetwork::start();
     network.wait_until_final(ALL_NODES, 2);
     let base = ALL_NODES.map(|index| network.get_view(index).get_certified_block()).max().unwrap();
     network.stop_nodes(ALL_NODES);
@@ -259,7 +259,7 @@ fn new_node_is_not_synced_until_it_trusts_a_restart_by_under_a_third() {
 }
 
 /// Stops three operators that alone have a certificate, configures the restart, and returns their last final block's proof.
-pub(super) fn lose_operators_with_certificate(network: &mut Network) -> Arc<FinalityProof> {
+pub(super) fn lose_operators_with_certificate(network: &mut TestNetwork) -> Arc<FinalityProof> {
     network.filter = Box::new(|from, to, message| {
         let has_precommits = match &message {
             Message::Finality(FinalityMessage::Votes(votes)) => votes.kind == VoteKind::Precommit,
@@ -283,7 +283,7 @@ pub(super) fn lose_operators_with_certificate(network: &mut Network) -> Arc<Fina
 fn block_that_only_the_lost_operators_certified_stays_on_the_chain() {
     let mut has_handover_base = false;
     for min_height in 0.. {
-        let mut network = Network::start();
+        let mut network = TestNetwork::start();
         network.wait_until_final(ALL_NODES, min_height);
         let lost_proof = lose_operators_with_certificate(&mut network);
         network.start_nodes(SURVIVORS);
@@ -306,7 +306,7 @@ fn block_that_only_the_lost_operators_certified_stays_on_the_chain() {
 
 #[test]
 fn uncertified_base_is_reached_by_late_restarted_and_new_nodes() {
-    let mut network = Network::start();
+    let mut network = TestNetwork::start();
     network.wait_until_final(ALL_NODES, 1);
     network.stop_nodes([3]);
     network.wait_until_final(4..ALL_NODES.end, 8);
@@ -332,7 +332,7 @@ fn uncertified_base_is_reached_by_late_restarted_and_new_nodes() {
 #[test]
 #[should_panic(expected = "known issue: no survivor has the blocks that a lost quorum finalized alone")]
 fn block_that_a_lost_quorum_finalized_alone_stays_on_the_chain() {
-    let mut network = Network::start();
+    let mut network = TestNetwork::start();
     network.wait_until_final(ALL_NODES, 2);
     network.partition_at(5);
     network.wait_until_final(0..5, network.get_view(0).tip.block.height + 2);
@@ -344,7 +344,7 @@ fn block_that_a_lost_quorum_finalized_alone_stays_on_the_chain() {
 
 #[test]
 fn survivors_without_marks_vote_in_a_new_restart_but_not_after_crossing_an_old_one() {
-    let mut network = Network::start();
+    let mut network = TestNetwork::start();
     network.wait_until_final(ALL_NODES, 2);
     network.stop_nodes(0..3);
     network.wait_for_views(SURVIVORS, |view| matches!(view.pause_reason, Some(PauseReason::NoQuorum { .. })));
@@ -371,7 +371,7 @@ fn survivors_without_marks_vote_in_a_new_restart_but_not_after_crossing_an_old_o
 
 #[test]
 fn survivor_without_a_mark_votes_after_catching_up_to_the_base() {
-    let mut network = Network::start();
+    let mut network = TestNetwork::start();
     network.wait_until_final(ALL_NODES, 2);
     network.stop_nodes(0..3);
     network.wait_for_views(SURVIVORS, |view| matches!(view.pause_reason, Some(PauseReason::NoQuorum { .. })));
@@ -384,7 +384,7 @@ fn survivor_without_a_mark_votes_after_catching_up_to_the_base() {
 
 #[test]
 fn second_restart_keeps_the_uncertified_base_of_the_first() {
-    let mut network = Network::start();
+    let mut network = TestNetwork::start();
     network.wait_until_final(ALL_NODES, 2);
     let base = lose_operators_with_certificate(&mut network).certificate.target;
     network.start_nodes(3..5);

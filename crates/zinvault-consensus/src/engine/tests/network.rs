@@ -33,7 +33,7 @@ pub struct Node {
 /// Takes the sender, the receiver and the message, and returns what is delivered.
 type LinkFilter = Box<dyn FnMut(usize, usize, Message) -> Option<Message>>;
 
-pub struct Network {
+pub struct TestNetwork {
     pub now_ms: u64,
     pub nodes: Vec<Node>,
     /// Seals and signs for every node. Its state is the tip that some node adopted last.
@@ -49,7 +49,7 @@ pub struct Network {
     random: ChaCha8Rng,
 }
 
-impl Network {
+impl TestNetwork {
     pub fn start() -> Self {
         Self::start_from_chain(start_chain())
     }

@@ -6,7 +6,7 @@ use zinvault_ledger::records::OperatorAction;
 use zinvault_ledger::test_utils::derive_operator_id;
 
 use super::lost_quorum::lose_operators_with_certificate;
-use super::network::{ALL_NODES, Network, OBSERVER};
+use super::network::{ALL_NODES, OBSERVER, TestNetwork};
 use super::{CONFIRMATION_DEPTH, OPERATOR_COUNT};
 use crate::finality::{FinalityMessage, VoteBatch};
 use crate::{ChainReader, Message, Restart};
@@ -16,7 +16,7 @@ const REPAIR_DEADLINE_TIME_UNITS: u64 = 90;
 /// Saves a file, stops one of its holders and other operators, `offline_count` in all, and returns whether a final block
 /// has three copies on running operators by the repair deadline.
 fn is_repair_recorded(offline_count: usize) -> bool {
-    let mut network = Network::start();
+    let mut network = TestNetwork::start();
     let volume_id = network.upload_file(0);
     network.wait_until_saved(ALL_NODES, volume_id);
     let holder_ids = network.get_view(0).finalized.state.get_volume(volume_id).unwrap().holder_ids();
@@ -46,7 +46,7 @@ fn repair_is_recorded_while_three_of_seven_operators_are_offline() {
 #[test]
 #[should_panic(expected = "known issue: a block under k others is not final after an uncertified base")]
 fn block_under_k_others_is_final_after_a_restart_from_an_uncertified_base() {
-    let mut network = Network::start();
+    let mut network = TestNetwork::start();
     network.wait_until_final(ALL_NODES, 2);
     lose_operators_with_certificate(&mut network);
     // Two of the four survivors are no quorum.
@@ -59,7 +59,7 @@ fn block_under_k_others_is_final_after_a_restart_from_an_uncertified_base() {
 
 /// Has the operators from `lost_index` on precommit a block far above `root_height`, without a certificate. Then stops
 /// them, and starts all but `lost_index` again from that block, whose height it returns.
-fn restart_from_high_precommit(network: &mut Network, root_height: Height, lost_index: usize) -> Height {
+fn restart_from_high_precommit(network: &mut TestNetwork, root_height: Height, lost_index: usize) -> Height {
     // The first round fails, and the chain grows until the second.
     network.partition_at(4);
     network.run_for(60_000);
@@ -88,7 +88,7 @@ fn restart_from_high_precommit(network: &mut Network, root_height: Height, lost_
 #[test]
 #[should_panic(expected = "known issue: a voter set that two uncertified bases span has no proof")]
 fn every_voter_set_has_a_proof_after_two_uncertified_bases() {
-    let mut network = Network::start();
+    let mut network = TestNetwork::start();
     network.wait_for_views(ALL_NODES, |view| {
         view.tip.state.is_handover() && view.tip.state.is_idle() && view.finalized.block == view.tip.block
     });

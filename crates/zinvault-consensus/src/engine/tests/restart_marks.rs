@@ -10,11 +10,11 @@ use zinvault_ledger::test_utils::derive_operator_id;
 
 use super::OPERATOR_COUNT;
 use super::lost_quorum::{SURVIVORS, configure_restart};
-use super::network::{ALL_NODES, Network};
+use super::network::{ALL_NODES, TestNetwork};
 use crate::finality::FinalityMessage;
 use crate::{ChainReader, MemoryStore, Message, PauseReason, Restart};
 
-fn erase_disk_and_mark(network: &mut Network, index: usize) {
+fn erase_disk_and_mark(network: &mut TestNetwork, index: usize) {
     network.stop_nodes([index]);
     (network.nodes[index].store, network.nodes[index].mark) = (MemoryStore::default(), None);
     // The messages in flight are lost with the connections.
@@ -23,7 +23,7 @@ fn erase_disk_and_mark(network: &mut Network, index: usize) {
 
 /// Stops all nodes and configures a restart of three. Returns the height of its base and their indices. The first is a
 /// quorum with either of the others.
-fn configure_restart_of_three(network: &mut Network) -> (Height, [usize; 3]) {
+fn configure_restart_of_three(network: &mut TestNetwork) -> (Height, [usize; 3]) {
     let volume_id = network.upload_file(0);
     network.wait_until_saved(ALL_NODES, volume_id);
     let set_id = network.get_view(0).finalized.state.voters().set_id;
@@ -44,7 +44,7 @@ fn configure_restart_of_three(network: &mut Network) -> (Height, [usize; 3]) {
 
 #[test]
 fn survivor_with_over_a_third_abstains_while_it_may_have_finalized_a_block_with_an_offline_one() {
-    let mut network = Network::start();
+    let mut network = TestNetwork::start();
     let (base_height, [heaviest_index, early_index, late_index]) = configure_restart_of_three(&mut network);
     network.start_nodes([heaviest_index, early_index]);
     network.wait_until_final(early_index..early_index + 1, base_height + 1);
@@ -63,7 +63,7 @@ fn survivor_with_over_a_third_abstains_while_it_may_have_finalized_a_block_with_
 
 #[test]
 fn survivor_with_over_a_third_votes_once_all_others_report_the_base() {
-    let mut network = Network::start();
+    let mut network = TestNetwork::start();
     let (base_height, indices) = configure_restart_of_three(&mut network);
     erase_disk_and_mark(&mut network, indices[0]);
     network.start_nodes(indices);
@@ -73,7 +73,7 @@ fn survivor_with_over_a_third_votes_once_all_others_report_the_base() {
 #[test]
 #[should_panic(expected = "known issue: a survivor without its disk and its mark votes twice")]
 fn survivor_votes_once_in_the_first_round_of_a_restart() {
-    let mut network = Network::start();
+    let mut network = TestNetwork::start();
     network.wait_until_final(ALL_NODES, 2);
     network.stop_nodes(0..3);
     network.wait_for_views(SURVIVORS, |view| matches!(view.pause_reason, Some(PauseReason::NoQuorum { .. })));
@@ -111,7 +111,7 @@ fn survivor_votes_once_in_the_first_round_of_a_restart() {
 }
 
 /// Restarts the idle chain without the operator `lost_index`, after all lower ones, and returns the height of the base.
-fn restart_idle_chain(network: &mut Network, lost_index: usize, has_conflicting_mark: bool) -> Height {
+fn restart_idle_chain(network: &mut TestNetwork, lost_index: usize, has_conflicting_mark: bool) -> Height {
     let survivors = lost_index + 1..ALL_NODES.end;
     network
         .wait_for_views(survivors.clone(), |view| view.tip.block.height > 0 && view.tip.block == view.finalized.block);
@@ -125,8 +125,8 @@ fn restart_idle_chain(network: &mut Network, lost_index: usize, has_conflicting_
 }
 
 /// Starts the node `index` with its mark and an empty disk, and returns whether the mark's final height falls while it catches up.
-fn is_mark_lowered_by_empty_disk(network: &mut Network, index: usize) -> bool {
-    let get_marked_height = |network: &Network| network.nodes[index].mark.as_ref().unwrap().finalized_height;
+fn is_mark_lowered_by_empty_disk(network: &mut TestNetwork, index: usize) -> bool {
+    let get_marked_height = |network: &TestNetwork| network.nodes[index].mark.as_ref().unwrap().finalized_height;
     network.stop_nodes([index]);
     let (marked_height, mut is_lowered) = (get_marked_height(network), false);
     network.nodes[index].store = MemoryStore::default();
@@ -141,7 +141,7 @@ fn is_mark_lowered_by_empty_disk(network: &mut Network, index: usize) -> bool {
 
 #[test]
 fn has_conflicting_mark_of_an_earlier_restart_resets_no_mark() {
-    let mut network = Network::start();
+    let mut network = TestNetwork::start();
     restart_idle_chain(&mut network, 0, true);
     restart_idle_chain(&mut network, 1, false);
     assert!(!is_mark_lowered_by_empty_disk(&mut network, 3));
@@ -150,7 +150,7 @@ fn has_conflicting_mark_of_an_earlier_restart_resets_no_mark() {
 #[test]
 #[should_panic(expected = "known issue: has_conflicting_mark resets a mark that was created after its restart")]
 fn has_conflicting_mark_resets_no_later_mark() {
-    let mut network = Network::start();
+    let mut network = TestNetwork::start();
     let base_height = restart_idle_chain(&mut network, 0, true);
     erase_disk_and_mark(&mut network, 3);
     network.start_nodes([3]);

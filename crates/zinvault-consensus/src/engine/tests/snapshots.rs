@@ -7,7 +7,7 @@ use zinvault_ledger::crypto::PublicKey;
 use zinvault_ledger::genesis::GenesisAccount;
 use zinvault_ledger::test_utils::{Holdings, TestChain};
 
-use super::network::{Network, OBSERVER};
+use super::network::{OBSERVER, TestNetwork};
 use super::probe::Probe;
 use super::{derive_peer_id, start_chain};
 use crate::message::TARGET_MESSAGE_LENGTH;
@@ -43,7 +43,7 @@ fn build_fixture(mut chain: TestChain) -> Fixture {
     let keys = (0..u32::MAX).map(|index| PublicKey(hash_value("test-key", &index).0)).filter(PublicKey::is_valid);
     chain.genesis.accounts.extend(keys.take(36_000).map(|key| GenesisAccount { key, balance: 1 }));
     chain.holdings = Holdings::new(&chain.genesis);
-    let mut network = Network::start_from_chain(chain);
+    let mut network = TestNetwork::start_from_chain(chain);
     // The chain ends at a snapshot.
     for height in 17.. {
         network.wait_until_final(0..1, height);

@@ -6,7 +6,7 @@ use zinvault_ledger::test_utils::{TestChain, derive_account_id, derive_operator_
 use zinvault_ledger::transition::BuiltBlock;
 use zinvault_seal::Hash;
 
-use super::network::{ALL_NODES, Network};
+use super::network::{ALL_NODES, TestNetwork};
 use super::probe::{Probe, get_block_ref};
 use super::{derive_peer_id, start_chain};
 use crate::{Action, Delivery, Message, Verdict};
@@ -102,7 +102,7 @@ fn request_for_batches_is_answered_when_they_arrive_and_otherwise_with_none() {
 
 #[test]
 fn old_seal_batch_that_only_its_producer_has_accompanies_the_candidate() {
-    let mut network = Network::start();
+    let mut network = TestNetwork::start();
     network.wait_until_final(ALL_NODES, 4);
     network.chain.state = network.get_view(0).finalized.state.clone();
     let operator_id = derive_operator_id(0);
@@ -116,7 +116,7 @@ fn old_seal_batch_that_only_its_producer_has_accompanies_the_candidate() {
         replica_root: Hash([7; 32]),
     };
     let batch = network.chain.sign_seals(operator_id, vec![record]);
-    let set_filter = |network: &mut Network, passes_candidates: bool| {
+    let set_filter = |network: &mut TestNetwork, passes_candidates: bool| {
         network.filter = Box::new(move |from, _, message| {
             let is_dropped = match message {
                 Message::Batch(_) | Message::GridBatch(_) | Message::Batches { .. } => true,

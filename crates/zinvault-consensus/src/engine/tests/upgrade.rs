@@ -7,23 +7,23 @@ use zinvault_ledger::records::Signable;
 use zinvault_ledger::test_utils::{TestChain, derive_account_id, derive_operator_id, derive_operator_keyring};
 use zinvault_ledger::version::PROTOCOL_VERSION;
 
-use super::network::{ALL_NODES, Network, OBSERVER};
+use super::network::{ALL_NODES, OBSERVER, TestNetwork};
 use super::{OPERATOR_COUNT, derive_peer_id};
 use crate::*;
 
 const OLD_VERSION: u8 = PROTOCOL_VERSION - 1;
 const NEXT_VERSION: u8 = PROTOCOL_VERSION + 1;
 
-fn start_old_network(notice_ms: u64) -> Network {
+fn start_old_network(notice_ms: u64) -> TestNetwork {
     let parameters = Parameters { epoch_ms: 12_000, ..Parameters::dev() }.to_version(OLD_VERSION);
-    let mut network = Network::start_from_chain(TestChain::new(parameters, OPERATOR_COUNT, 1));
+    let mut network = TestNetwork::start_from_chain(TestChain::new(parameters, OPERATOR_COUNT, 1));
     network.nodes.iter_mut().for_each(|node| node.config.upgrade_notice_ms = Some(notice_ms));
     network.start_nodes(ALL_NODES);
     network
 }
 
 /// Makes the first `laggard_count` nodes act as the old release: they see no readiness and no block of a later version.
-fn set_laggards(network: &mut Network, laggard_count: usize) {
+fn set_laggards(network: &mut TestNetwork, laggard_count: usize) {
     network.filter = Box::new(move |from, to, message| {
         let is_unknown = match &message {
             Message::Readiness(_) | Message::Response { .. } => true,
@@ -36,13 +36,13 @@ fn set_laggards(network: &mut Network, laggard_count: usize) {
     });
 }
 
-fn deliver_readiness(network: &mut Network, message: &Message) -> Verdict {
+fn deliver_readiness(network: &mut TestNetwork, message: &Message) -> Verdict {
     let handle =
         |engine: &mut Engine, now_ms| engine.handle_message(now_ms, derive_peer_id(0), Delivery::Gossip, message);
     network.drive_node(OBSERVER, handle).unwrap()
 }
 
-fn sign_readiness(network: &Network, index: usize, version: u8, not_before_ms: u64) -> Message {
+fn sign_readiness(network: &TestNetwork, index: usize, version: u8, not_before_ms: u64) -> Message {
     Message::Readiness(
         Readiness { version, not_before_ms }.sign(network.chain.state.network_id(), &derive_operator_keyring(index)),
     )
@@ -118,7 +118,7 @@ fn forks_of_both_versions_converge() {
 
 #[test]
 fn forged_and_flooded_statements_are_not_relayed() {
-    let mut network = Network::start();
+    let mut network = TestNetwork::start();
     let Message::Readiness(mut forged) = sign_readiness(&network, 0, NEXT_VERSION, 5) else { unreachable!() };
     forged.body.not_before_ms = 0;
     assert_eq!(deliver_readiness(&mut network, &Message::Readiness(forged)), Verdict::Reject(MessageError::Readiness));
@@ -132,7 +132,7 @@ fn forged_and_flooded_statements_are_not_relayed() {
 
 #[test]
 fn outdated_release_says_so_before_and_after_the_activation() {
-    let mut network = Network::start();
+    let mut network = TestNetwork::start();
     for index in 0..3 {
         assert!(!network.get_view(OBSERVER).upgrade.is_some_and(|upgrade| upgrade.is_release_outdated()));
         let message = sign_readiness(&network, index, NEXT_VERSION, 0);

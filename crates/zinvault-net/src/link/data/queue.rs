@@ -60,11 +60,11 @@ impl FairQueue {
 mod tests {
     use super::*;
     use crate::Protocol;
-    use crate::link::frame::Outbox;
+    use crate::link::frame::FrameOutbox;
 
     #[tokio::test]
     async fn kinds_share_bytes_equally_whatever_their_frame_length_and_arrival() {
-        let (outbox, _frames) = Outbox::new();
+        let (outbox, _frames) = FrameOutbox::new();
         let mut queue = FairQueue::default();
         let (long_kind, short_kind) = (FrameKind::Response(Protocol::Replica), FrameKind::Request(Protocol::Ingest));
         let push_frames = async |queue: &mut FairQueue, kind, length: usize, count: u64| {

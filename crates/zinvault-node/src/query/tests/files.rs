@@ -15,15 +15,15 @@ use zinvault_store::replica::DEFAULT_CACHE_BYTES;
 use zinvault_store::replica::test_utils::{SealedFile, open_store};
 use zinvault_wire::{DealQuery, DealsResponse, StoredDeal};
 
-use crate::catalog::Catalog;
-use crate::catalog::{list_location_page, list_locations};
+use crate::file_locator::FileLocator;
+use crate::file_locator::{list_location_page, list_locations};
 use crate::query::saved_lengths::SavedLengths;
 
-/// One holder of one volume. Tests decide which of the chain's results reach its catalog.
+/// One holder of one volume. Tests decide which of the chain's results reach its file locator.
 struct Holder {
     chain: TestChain,
     volume_id: VolumeId,
-    catalog: Catalog,
+    file_locator: FileLocator,
     _directory: TempDir,
 }
 
@@ -31,8 +31,8 @@ impl Holder {
     fn new() -> Self {
         let (chain, directory) = (TestChain::new(Parameters::dev(), 7, 2), tempfile::tempdir().unwrap());
         let replicas = open_store(directory.path(), DEFAULT_CACHE_BYTES).into();
-        let catalog = Catalog::open(directory.path(), replicas, &chain.genesis).unwrap();
-        Self { volume_id: chain.find_writable_volume().unwrap(), chain, catalog, _directory: directory }
+        let file_locator = FileLocator::open(directory.path(), replicas, &chain.genesis).unwrap();
+        Self { volume_id: chain.find_writable_volume().unwrap(), chain, file_locator, _directory: directory }
     }
 
     fn record_deal(&mut self, account_index: usize, content: &[u8]) -> DealEntry {
@@ -52,7 +52,7 @@ impl Holder {
     /// Stores a version with `entries`, each of one chunk. Deal queries never read the chunks.
     fn store_entries(&self, entries: &[DealEntry]) {
         let (mut writer, chunks) =
-            (self.catalog.replicas.begin_version(self.volume_id, None).unwrap(), pad_to_chunks(&[]));
+            (self.file_locator.replicas.begin_version(self.volume_id, None).unwrap(), pad_to_chunks(&[]));
         for entry in entries {
             writer.push_deal(*entry, &[]).unwrap();
             writer.append_sealed(Hash::ZERO, &chunks, &hash_leaves(&Hash::ZERO, &chunks)).unwrap();
@@ -61,7 +61,7 @@ impl Holder {
     }
 
     fn query_deals(&self, file_id: FileId, account_id: Option<AccountId>) -> DealsResponse {
-        self.catalog
+        self.file_locator
             .find_deals(&self.chain.state, &[DealQuery { volume_id: self.volume_id, file_id, account_id }], &mut |_| {
                 None
             })
@@ -91,11 +91,11 @@ fn saved_deals_come_with_their_proofs_or_not_at_all() {
     let mut holder = Holder::new();
     let entries = [holder.record_deal(0, b"shared"), holder.record_deal(1, b"shared")];
     holder.store_entries(&entries);
-    holder.catalog.insert_entries(holder.volume_id, 0, &entries[..1]).unwrap();
+    holder.file_locator.insert_entries(holder.volume_id, 0, &entries[..1]).unwrap();
     let saved_proofs = holder.settle_deals();
     assert_eq!(holder.query_deals(entries[0].file_id, None).results, [None]);
 
-    holder.catalog.replicas.add_saved_proofs(holder.volume_id, 0, &saved_proofs).unwrap();
+    holder.file_locator.replicas.add_saved_proofs(holder.volume_id, 0, &saved_proofs).unwrap();
     let response = holder.query_deals(entries[0].file_id, None);
     let verify_deal = |deal: &StoredDeal| {
         let StoredDeal::Saved { proof, saved_proof_index } = deal else { panic!("{deal:?} is not saved") };
@@ -113,7 +113,7 @@ fn holder_that_missed_a_block_serves_no_later_proof_instead() {
     let saves =
         [b"a", b"b", b"c", b"d"].map(|content| (holder.record_deal(0, content), holder.settle_deals().remove(0)));
     holder.store_entries(&saves.each_ref().map(|(entry, _)| *entry));
-    let (replicas, volume_id) = (&holder.catalog.replicas, holder.volume_id);
+    let (replicas, volume_id) = (&holder.file_locator.replicas, holder.volume_id);
     let first_height = saves[0].0.height;
     // The indexer skips the block of the second outcome.
     for height in (first_height..=holder.chain.state.height()).filter(|&it| it != saves[1].1.outcome_height) {
@@ -123,17 +123,17 @@ fn holder_that_missed_a_block_serves_no_later_proof_instead() {
             replicas.add_saved_proofs(volume_id, previous_count, &proofs).unwrap();
         }
     }
-    let list_served = |catalog: &Catalog| {
-        let stored = catalog.replicas.get_volume(volume_id).unwrap().unwrap();
+    let list_served = |file_locator: &FileLocator| {
+        let stored = file_locator.replicas.get_volume(volume_id).unwrap().unwrap();
         let find_proof = |(entry, _): &(DealEntry, _)| holder.query_deals(entry.file_id, None).saved_proofs.pop();
         (stored.proven_chunk_count(), saves.each_ref().map(find_proof))
     };
     let [a, b, c, d] = saves.each_ref().map(|(_, proof)| Some(proof.clone()));
-    assert_eq!(list_served(&holder.catalog), (saves[0].0.end_chunk(), [a.clone(), None, None, d.clone()]));
+    assert_eq!(list_served(&holder.file_locator), (saves[0].0.end_chunk(), [a.clone(), None, None, d.clone()]));
 
     let fetched = [saves[1].1.clone(), saves[2].1.clone()];
     replicas.add_saved_proofs(volume_id, saves[0].0.end_chunk(), &fetched).unwrap();
-    assert_eq!(list_served(&holder.catalog), (saves[3].0.end_chunk(), [a, b, c, d]));
+    assert_eq!(list_served(&holder.file_locator), (saves[3].0.end_chunk(), [a, b, c, d]));
 }
 
 #[test]
@@ -141,10 +141,10 @@ fn proofs_that_a_damaged_log_lost_become_a_gap_that_survives_a_restart() {
     let mut holder = Holder::new();
     let saves = [b"a", b"b"].map(|content| (holder.record_deal(0, content), holder.settle_deals()));
     holder.store_entries(&saves.each_ref().map(|(entry, _)| *entry));
-    holder.catalog.replicas.add_saved_proofs(holder.volume_id, saves[0].0.end_chunk(), &saves[1].1).unwrap();
-    holder.catalog.replicas.sync().unwrap();
-    let Holder { volume_id, catalog, _directory: directory, .. } = holder;
-    drop(catalog);
+    holder.file_locator.replicas.add_saved_proofs(holder.volume_id, saves[0].0.end_chunk(), &saves[1].1).unwrap();
+    holder.file_locator.replicas.sync().unwrap();
+    let Holder { volume_id, file_locator, _directory: directory, .. } = holder;
+    drop(file_locator);
     let replicas = open_store(directory.path(), DEFAULT_CACHE_BYTES);
     let find_proofs = || {
         let stored = replicas.get_volume(volume_id).unwrap().unwrap();
@@ -178,9 +178,9 @@ fn released_deal_has_no_location() {
     }
     assert!(holder.chain.state.get_volume(holder.volume_id).unwrap().is_truncated);
     holder.store_entries(&[saved, released]);
-    holder.catalog.insert_entries(holder.volume_id, 0, &[saved, released]).unwrap();
+    holder.file_locator.insert_entries(holder.volume_id, 0, &[saved, released]).unwrap();
     let count_locations =
-        |file_id| list_locations(&holder.catalog.index.look_up(file_id).unwrap(), &holder.chain.state).len();
+        |file_id| list_locations(&holder.file_locator.index.look_up(file_id).unwrap(), &holder.chain.state).len();
     assert_eq!((count_locations(&saved.file_id), count_locations(&released.file_id)), (1, 0));
     assert_eq!(holder.query_deals(released.file_id, None).results, [Some(Vec::new())]);
 }
@@ -189,15 +189,15 @@ fn released_deal_has_no_location() {
 fn index_is_incomplete_until_every_gap_is_filled() {
     let mut holder = Holder::new();
     let entries = [holder.record_deal(0, b"skipped"), holder.record_deal(0, b"followed")];
-    holder.catalog.insert_entries(holder.volume_id, 1, &entries[1..]).unwrap();
+    holder.file_locator.insert_entries(holder.volume_id, 1, &entries[1..]).unwrap();
     assert_eq!(
-        holder.catalog.publish_state(&holder.chain.state).incomplete_volume_ids,
+        holder.file_locator.publish_state(&holder.chain.state).incomplete_volume_ids,
         imbl::OrdSet::unit(holder.volume_id)
     );
-    assert!(!holder.catalog.is_index_complete());
-    holder.catalog.index.fill_gaps(&[(holder.volume_id, vec![(&entries[0].file_id).into()])]).unwrap();
-    holder.catalog.publish_state(&holder.chain.state);
-    assert!(holder.catalog.is_index_complete());
+    assert!(!holder.file_locator.is_index_complete());
+    holder.file_locator.index.fill_gaps(&[(holder.volume_id, vec![(&entries[0].file_id).into()])]).unwrap();
+    holder.file_locator.publish_state(&holder.chain.state);
+    assert!(holder.file_locator.is_index_complete());
 }
 
 #[test]
@@ -205,43 +205,46 @@ fn sealed_file_is_served_although_the_holder_never_saw_its_block() {
     let holder = Holder::new();
     let (file, forked_file) = (SealedFile::new(1, SEGMENT_LENGTH + 5, 1), SealedFile::new(2, 10, 2));
     for file in [&file, &forked_file] {
-        let mut writer = holder.catalog.replicas.begin_version(holder.volume_id, None).unwrap();
+        let mut writer = holder.file_locator.replicas.begin_version(holder.volume_id, None).unwrap();
         file.append_to(&mut writer);
         writer.commit().unwrap();
     }
     let file_id = &file.entry.file_id;
-    let candidates = holder.catalog.search_unindexed_deals(&holder.chain.state, file_id).unwrap();
+    let candidates = holder.file_locator.search_unindexed_deals(&holder.chain.state, file_id).unwrap();
     for (requested_index, segment_index) in [(0, 0), (1, 1), (u64::MAX, 1)] {
-        let segment =
-            holder.catalog.read_segment(&candidates, file_id, requested_index, &|_, _, _| Ok(())).unwrap().unwrap();
+        let segment = holder
+            .file_locator
+            .read_segment(&candidates, file_id, requested_index, &|_, _, _| Ok(()))
+            .unwrap()
+            .unwrap();
         Subtree::for_segment(segment.file_size, segment_index)
             .unwrap()
             .verify(file_id, &segment.bytes, &segment.path)
             .unwrap();
     }
     assert_eq!(
-        holder.catalog.read_segment(&candidates, &Hash::ZERO, 0, &|_, _, _| Ok(())).unwrap(),
+        holder.file_locator.read_segment(&candidates, &Hash::ZERO, 0, &|_, _, _| Ok(())).unwrap(),
         Err(crate::transfer::Refusal::NotStored)
     );
 }
 
 #[test]
 fn node_without_a_copy_proves_recently_saved_deals() {
-    let Holder { mut chain, volume_id, catalog, _directory } = Holder::new();
+    let Holder { mut chain, volume_id, file_locator, _directory } = Holder::new();
     let mut blocks = Vec::new();
     for index in 0..5 {
         let uploads = [0, 1].map(|account| chain.build_upload(derive_account_id(account), volume_id, &[index]));
         blocks.push(chain.run_block(uploads.into()).applied);
     }
     for block in &blocks {
-        catalog.recent_saves.add_block(block);
-        catalog.insert_entries(volume_id, block.appended[0].first_deal_index, &block.appended[0].entries).unwrap();
+        file_locator.recent_saves.add_block(block);
+        file_locator.insert_entries(volume_id, block.appended[0].first_deal_index, &block.appended[0].entries).unwrap();
     }
     let mut read_block = |height| blocks.get(height as usize - 1).map(|it| (it.appended.clone(), it.outcomes.clone()));
     for entry in blocks.iter().flat_map(|block| &block.appended[0].entries) {
         let query = DealQuery { volume_id, file_id: entry.file_id, account_id: Some(entry.account_id) };
         let DealsResponse { saved_proofs, results } =
-            catalog.find_deals(&chain.state, &[query], &mut read_block).unwrap();
+            file_locator.find_deals(&chain.state, &[query], &mut read_block).unwrap();
         match results[0].as_deref() {
             Some([StoredDeal::Saved { proof, .. }]) => {
                 assert!(proof.entry == *entry && proof.verify(&saved_proofs[0].saved.prefix))

@@ -13,7 +13,7 @@ use zinvault_ledger::ids::VolumeId;
 use zinvault_ledger::parity::Region;
 use zinvault_ledger::state::State;
 use zinvault_ledger::volume::Volume;
-use zinvault_net::{Network, Protocol};
+use zinvault_net::{PeerNetwork, Protocol};
 
 use super::stripe_decoder::StripeDecoder;
 use crate::NodeContext;
@@ -35,7 +35,7 @@ pub(super) struct StripeRequest {
 
 /// An operator that decodes stripes of one volume for this node.
 pub(super) struct DecodingPeer {
-    pub network: Network,
+    pub network: PeerNetwork,
     pub key: PublicKey,
     pub volume_id: VolumeId,
     pub timeout: Duration,

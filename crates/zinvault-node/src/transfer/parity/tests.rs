@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use zinvault_ledger::codec;
 use zinvault_ledger::parity::{ENTRY_BYTES, GroupMember, OUTBOARD_BYTES_PER_CHUNK, Region, compute_shard_size};
-use zinvault_net::{Network, Protocol};
+use zinvault_net::{PeerNetwork, Protocol};
 use zinvault_seal::content::{count_segments, get_outboard_length, hash_content};
 use zinvault_store::replica::test_utils::{SealedFile, seal_files};
 
@@ -68,7 +68,7 @@ impl TestGroup {
     }
 
     /// Makes `network` answer with the stripes of member 0 after `edit_stripe`. Also returns its request count.
-    fn start_decoding_peer(&self, network: &Network, edit_stripe: StripeEdit) -> (DecodingPeer, Arc<AtomicUsize>) {
+    fn start_decoding_peer(&self, network: &PeerNetwork, edit_stripe: StripeEdit) -> (DecodingPeer, Arc<AtomicUsize>) {
         let (decoder, request_count) = (self.create_stripe_decoder(&[0]), Arc::new(AtomicUsize::new(0)));
         let (server, counter) = (network.clone(), request_count.clone());
         tokio::spawn(async move {

@@ -12,7 +12,7 @@ use zinvault_ledger::ids::{FileId, VolumeId};
 use zinvault_ledger::records::Signable;
 use zinvault_ledger::state::State;
 use zinvault_ledger::volume::Volume;
-use zinvault_net::{Network, Protocol};
+use zinvault_net::{PeerNetwork, Protocol};
 
 use crate::flooding_peer::start_mock_peer;
 use crate::harness::{Devnet, poll_until};
@@ -61,7 +61,7 @@ pub fn locate_file(devnet: &Devnet, holder_index: usize, volume_id: VolumeId, fi
 pub struct Outsider<'a> {
     runtime: &'a Runtime,
     genesis: Genesis,
-    network: Network,
+    network: PeerNetwork,
 }
 
 impl<'a> Outsider<'a> {

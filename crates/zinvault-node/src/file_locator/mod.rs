@@ -40,7 +40,7 @@ pub(crate) struct IndexedState {
 }
 
 /// The file index together with the copies that it points into and their histories.
-pub struct Catalog {
+pub struct FileLocator {
     pub(crate) index: FileIndex,
     pub(crate) history: HistoryStore,
     pub(crate) replicas: Arc<ReplicaStore>,
@@ -50,7 +50,7 @@ pub struct Catalog {
     indexed: watch::Sender<Option<Arc<IndexedState>>>,
 }
 
-impl Catalog {
+impl FileLocator {
     /// Opens or creates the index and the histories in `data_directory`, and indexes the founding deals.
     pub fn open(data_directory: &Path, replicas: Arc<ReplicaStore>, genesis: &Genesis) -> StoreResult<Self> {
         let index = FileIndex::open(&data_directory.join("index"))?;

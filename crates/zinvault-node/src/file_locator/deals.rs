@@ -14,7 +14,7 @@ use zinvault_store::StoreResult;
 use zinvault_store::replica::{StoredVersion, StoredVolume};
 use zinvault_wire::{DealQuery, DealsResponse, MAX_QUERY_DEALS, StoredDeal};
 
-use super::Catalog;
+use super::FileLocator;
 use super::recent_saves::{BlockReader, VolumeProver};
 
 /// This node's copy of a volume, matched with the final state.
@@ -56,7 +56,7 @@ pub(crate) fn describe_saved_deal(
     [StoredDeal::Saved { proof, saved_proof_index }].into_iter().chain(entry).collect()
 }
 
-impl Catalog {
+impl FileLocator {
     /// Answers `queries` as of `final_state`. It reports a deal absent only if it has seen all deals of the volume.
     pub(crate) fn find_deals(
         &self,
