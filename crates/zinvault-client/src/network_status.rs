@@ -18,8 +18,6 @@ use crate::transport::{CallError, Node};
 use crate::wire::{ActivityRequest, BlockActivity, HeaderProofRequest};
 use crate::{Client, ClientError};
 
-/// A smaller offset between the local clock and those of the nodes may be the delay of a link.
-const MIN_CLOCK_OFFSET_MS: i64 = 3000;
 /// An operator that takes longer to report its tip counts as unreachable.
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -91,20 +89,6 @@ impl Client {
     pub async fn fetch_block_activity(&self, first_height: Height) -> Result<Vec<BlockActivity>, ClientError> {
         let call_node = |node: Arc<Node>| async move { node.send_request(&ActivityRequest { first_height }).await };
         self.light_client.hedge_across_followed_nodes(call_node).get_first_response("block activity").await
-    }
-
-    /// Returns the local time, corrected by the median offset of the operators that have answered. It needs no I/O.
-    pub fn estimate_network_time(&self) -> u64 {
-        let mut nodes = self.light_client.list_followed_nodes();
-        nodes.sort_by_key(Arc::as_ptr);
-        nodes.dedup_by_key(|node| Arc::as_ptr(node));
-        if nodes.len() < 3 {
-            nodes = self.light_client.directory.list_nodes();
-        }
-        let mut offsets = Vec::from_iter(nodes.iter().filter_map(|node| *node.clock_offset_ms.lock()));
-        offsets.sort_unstable();
-        let offset_ms = offsets.get(offsets.len() / 2).filter(|offset_ms| offset_ms.abs() >= MIN_CLOCK_OFFSET_MS);
-        crate::time::get_current_time_ms().saturating_add_signed(offset_ms.copied().unwrap_or(0))
     }
 
     /// Fetches the verified timestamp of the final block at `height`.

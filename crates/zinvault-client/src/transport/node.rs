@@ -116,8 +116,6 @@ pub(crate) struct Node {
     url_check_expiry: Mutex<Option<Instant>>,
     early_upload_resume_time: Mutex<Option<Instant>>,
     health: Mutex<NodeHealth>,
-    /// How far the `Date` of its last response was ahead of the local clock.
-    pub clock_offset_ms: Mutex<Option<i64>>,
     /// The [`wire::ARCHIVE_ROOM_HEADER`] of its last response, or `u64::MAX` if that had none.
     pub archive_room_bytes: Mutex<Option<u64>>,
 }
@@ -139,7 +137,6 @@ impl Node {
             url_check_expiry: Mutex::new(None),
             early_upload_resume_time: Mutex::new(None),
             health: Mutex::default(),
-            clock_offset_ms: Mutex::default(),
             archive_room_bytes: Mutex::default(),
         })
     }
@@ -350,14 +347,6 @@ impl Node {
         header.and_then(|value| value.to_str().ok()?.parse().ok()).map_or(Ok(()), |id| self.check_network_id(id))?;
         let room = response.headers().get(wire::ARCHIVE_ROOM_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
         *self.archive_room_bytes.lock() = Some(room.unwrap_or(u64::MAX));
-        let date = response.headers().get(header::DATE).and_then(|value| value.to_str().ok());
-        if let Some(time) =
-            date.and_then(|it| httpdate::parse_http_date(it).ok()?.duration_since(std::time::UNIX_EPOCH).ok())
-        {
-            // The header is rounded down to a second.
-            *self.clock_offset_ms.lock() =
-                Some(time.as_millis() as i64 + 500 - crate::time::get_current_time_ms() as i64);
-        }
         Ok(response)
     }
 

@@ -109,14 +109,6 @@ impl SpoolRecord {
         self.file.clone()
     }
 
-    /// Durably sets the `deal_expiry` that the next start finds. Blocks the thread.
-    #[cfg_attr(not(test), expect(dead_code))]
-    pub fn write_deal_expiry(&self, deal_expiry: u64) -> io::Result<()> {
-        let attributes = UploadAttributes { deal_expiry: Some(deal_expiry), ..self.attributes.clone() };
-        let payload = codec::encode(&Entry::Attributes { index: self.index, attributes });
-        self.file.append_records([payload.into()], File::sync_data).map(drop)
-    }
-
     /// Marks the uploads as ended. Dropping the last record of a file then deletes the file.
     pub(super) fn mark_ended(mut records: Vec<Self>) {
         records.sort_by_key(|record| Arc::as_ptr(&record.file));

@@ -16,8 +16,8 @@ use zinvault_ledger::{Hash, codec};
 pub(crate) struct UploadAttributes {
     /// The file's name, content type and metadata for the account's catalog. The spool does not interpret it.
     pub metadata: Vec<u8>,
-    /// The latest expiry of any deal that was signed for the upload.
-    pub deal_expiry: Option<u64>,
+    /// No release has set it, but every record has its byte.
+    pub reserved: Option<u64>,
 }
 
 /// Describes the content of its record.
@@ -34,10 +34,8 @@ pub(super) enum Entry {
     Upload(UploadHeader),
     /// All earlier uploads are durable, so wrong bytes in them are damage and not a torn write.
     Synced,
-    Attributes {
-        index: u32,
-        attributes: UploadAttributes,
-    },
+    /// No release has written it. It keeps the tag of `Ended`.
+    Reserved,
     Ended {
         index: u32,
     },
@@ -62,9 +60,7 @@ pub(super) fn recover_file(path: &Path) -> io::Result<RecoveredFile> {
         match codec::decode(&record.payload, record.payload.len()).map_err(io::Error::other)? {
             Entry::Upload(header) => drop(uploads.insert(record.index, (header, record.content.start))),
             Entry::Synced => first_unsynced_index = record.index,
-            Entry::Attributes { index, attributes } => {
-                uploads.entry(index).and_modify(|(header, _)| header.attributes = attributes);
-            }
+            Entry::Reserved => {}
             Entry::Ended { index } => drop(uploads.remove(&index)),
         }
     }

@@ -7,7 +7,7 @@ use zinvault_ledger::ids::AccountId;
 use super::*;
 
 fn build_header(bytes: &[u8]) -> UploadHeader {
-    let attributes = UploadAttributes { metadata: bytes.to_ascii_uppercase(), deal_expiry: None };
+    let attributes = UploadAttributes { metadata: bytes.to_ascii_uppercase(), reserved: None };
     UploadHeader { account_id: AccountId::ZERO, digest: FileDigest::from_bytes(bytes), attributes }
 }
 
@@ -43,7 +43,7 @@ async fn records_and_their_attributes_survive_a_restart_until_they_are_released(
     let directory = tempfile::tempdir().unwrap();
     let (spool, _) = Spool::open(directory.path()).unwrap();
     append_bytes(&spool, b"").await;
-    append_bytes(&spool, b"small").await.write_deal_expiry(7).unwrap();
+    append_bytes(&spool, b"small").await;
     stream_bytes(&spool, b"large");
     std::mem::forget(spool.create_writer().unwrap());
     drop(spool);
@@ -52,7 +52,7 @@ async fn records_and_their_attributes_survive_a_restart_until_they_are_released(
     SpoolRecord::mark_ended(vec![Spool::open(directory.path()).unwrap().1.remove(0)]);
     assert_eq!(recover_contents(directory.path()).await, [b"small", b"large"]);
     let records = Spool::open(directory.path()).unwrap().1;
-    assert_eq!(records[0].attributes, UploadAttributes { metadata: b"SMALL".into(), deal_expiry: Some(7) });
+    assert_eq!(records[0].attributes, UploadAttributes { metadata: b"SMALL".into(), reserved: None });
     SpoolRecord::mark_ended(records);
     assert_eq!(list_paths(directory.path()), Vec::<PathBuf>::new());
 }

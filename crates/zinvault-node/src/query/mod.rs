@@ -35,7 +35,6 @@ use zinvault_ledger::ids::Height;
 use zinvault_wire::{ErrorCode, WireError};
 
 pub(crate) use self::proof_recovery::recover_or_replace_proofs;
-pub use self::proof_recovery::recover_saved_proofs;
 use self::proofs::TrustPath;
 pub(crate) use self::rejected_blocks::start_cleanup;
 use crate::file_locator::{FileLocator, IndexedState};

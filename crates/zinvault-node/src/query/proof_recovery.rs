@@ -38,10 +38,6 @@ pub(super) fn scan_blocks(store: &ChainStore, volume_id: VolumeId, first_height:
 }
 
 /// Makes one attempt to store the proofs that this node's copy of a volume lacks, as of `final_state`.
-pub async fn recover_saved_proofs(context: &Arc<NodeContext>, final_state: &State, volume_id: VolumeId) {
-    search_blocks(context, final_state, volume_id, &[]).await;
-}
-
 async fn search_blocks(context: &Arc<NodeContext>, final_state: &State, volume_id: VolumeId, deals: &[DealEntry]) {
     let try_peers = async {
         for peer in [None].into_iter().chain(draw_peers(context, final_state).into_iter().map(Some)) {
@@ -54,7 +50,7 @@ async fn search_blocks(context: &Arc<NodeContext>, final_state: &State, volume_i
     let _ = tokio::time::timeout(TIMEOUT_INTERVALS * context.time_unit(), try_peers).await;
 }
 
-/// Like [`recover_saved_proofs`]. If no block supplies the next missing proof, `replacement` takes the place of all.
+/// Like [`search_blocks`]. If no block supplies the next missing proof, `replacement` takes the place of all.
 ///
 /// `deals` are all entries of a copy that is not stored yet. Once it is recorded, other nodes rely on its proofs.
 pub(crate) async fn recover_or_replace_proofs(
