@@ -1,5 +1,7 @@
 //! Zinvault's lottery, witnesses, fork choice, finality and sync, without I/O.
 
+#![cfg_attr(not(test), deny(clippy::expect_used, clippy::panic, clippy::unreachable, clippy::unwrap_used))]
+
 mod action;
 mod backend;
 mod chain_block;

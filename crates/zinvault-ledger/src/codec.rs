@@ -59,6 +59,7 @@ pub(crate) fn hash_and_measure<T: BorshSerialize + ?Sized>(domain: &'static str,
     (blake3::keyed_hash(KEY, &bytes).into(), (bytes.len() - domain.len()) as u64 - COUNT_PREFIX_LENGTH)
 }
 
+#[expect(clippy::expect_used, reason = "no value has a NaN or over u32::MAX items")]
 fn serialize_to_vec<T: BorshSerialize>(value: &T) -> Vec<u8> {
     borsh::to_vec(value).expect("Borsh fails only on NaN and on collections above u32::MAX items")
 }

@@ -128,6 +128,7 @@ pub struct Keyring {
 
 impl Keyring {
     /// Derives all keys from `seed`.
+    #[expect(clippy::expect_used, reason = "every seed is a valid key")]
     pub fn from_seed(seed: &[u8; 32]) -> Self {
         let vrf_secret = schnorrkel::MiniSecretKey::from_bytes(&hash_value("vrf-secret", seed).0)
             .expect("any 32 bytes are a Schnorrkel secret key");

@@ -153,6 +153,7 @@ impl Genesis {
     }
 
     /// Formats the document. The network id does not depend on the formatting.
+    #[expect(clippy::expect_used, reason = "the serialization cannot fail")]
     pub fn to_json(&self) -> String {
         let json = match self.to_version1() {
             Some(genesis) => serde_json::to_string_pretty(&genesis),

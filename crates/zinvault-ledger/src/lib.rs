@@ -1,5 +1,7 @@
 //! Zinvault's records, blocks and state transition, without I/O.
 
+#![cfg_attr(not(test), deny(clippy::expect_used, clippy::panic, clippy::unreachable, clippy::unwrap_used))]
+
 pub mod account;
 pub mod activation;
 pub mod attestation;
@@ -49,6 +51,7 @@ pub mod standby;
 pub mod state;
 pub mod storage_estimate;
 #[cfg(feature = "test-utils")]
+#[allow(clippy::expect_used, clippy::panic, clippy::unreachable, clippy::unwrap_used, reason = "only tests use it")]
 pub mod test_utils;
 mod ticket_schedule;
 pub mod transition;

@@ -9,6 +9,7 @@ const MAX_THREAD_COUNT: usize = 4;
 ///
 /// Items and results are dropped by the thread that created them, because freeing another thread's memory takes the
 /// lock of its heap.
+#[expect(clippy::expect_used, reason = "it passes on the panic of a worker")]
 pub(crate) fn map_in_parallel<T: Send, R: Send>(
     mut items: impl Iterator<Item = T>,
     batch_length: usize,

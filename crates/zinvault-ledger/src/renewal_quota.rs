@@ -70,6 +70,7 @@ impl RenewalQuota {
 impl State {
     /// Admits all that the accounts have paid for so far. The totals omit payments under protocol versions 1 and 2, so
     /// in a network that has run those, each account is assumed to own the whole archive.
+    #[expect(clippy::expect_used, reason = "the ids are those of existing accounts")]
     pub(crate) fn initialize_renewal_quotas(&mut self) {
         let min_bytes = if self.constants.has_complete_balance_totals { 0 } else { self.get_client_bytes() };
         let parameters = self.globals.parameters.clone();

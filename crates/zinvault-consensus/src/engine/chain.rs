@@ -145,6 +145,7 @@ impl<B: Backend> FinalityHost for Chain<B> {
         self.tree.root().state().pace().link_delay_ms
     }
 
+    #[expect(clippy::expect_used, reason = "a voter has only configured keys")]
     fn sign(&self, key: &PublicKey, digest: &SigningDigest) -> Signature {
         self.backend.sign_vote(self.find_keyring(key).expect("finality signs only with the configured keys"), digest)
     }

@@ -354,6 +354,7 @@ impl<B: Backend> Engine<B> {
         self.actions.extend((!peers.is_empty()).then_some(Action::Relay { peers, message }));
     }
 
+    #[expect(clippy::expect_used, reason = "the tree always has the tip")]
     fn tip_node(&self) -> &TreeNode {
         self.chain.tree.get(&self.tip).expect("the tip is chosen again whenever the tree's root moves")
     }

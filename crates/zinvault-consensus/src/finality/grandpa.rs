@@ -353,6 +353,7 @@ impl GrandpaVoter {
 
     /// Polls the future until it has nothing to do, and appends the votes that it chose to `vote_requests`.
     /// Returns `false` if nothing has woken it since the last call.
+    #[expect(clippy::unreachable, reason = "the voter's environment returns no error")]
     pub fn poll_until_idle(&mut self, vote_requests: &mut Vec<VoteRequest>) -> bool {
         let Some(future) = &mut self.future else { return false };
         let mut was_woken = false;

@@ -183,6 +183,7 @@ impl State {
     }
 
     /// Returns the output of [`Self::write_snapshot`].
+    #[expect(clippy::expect_used, reason = "no collection has over u32::MAX items")]
     pub fn encode_snapshot(&self) -> Vec<u8> {
         let mut bytes = Vec::new();
         self.write_snapshot(&mut bytes).expect("no collection of the state exceeds u32::MAX items");

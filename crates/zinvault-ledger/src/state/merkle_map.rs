@@ -177,6 +177,7 @@ impl<K: MapKey, V: Clone + Layout> Node<K, V> {
     }
 
     /// Unshares the branches on the path of `key` for which `should_descend` holds, and returns the next node.
+    #[expect(clippy::unreachable, reason = "the borrow checker needs the second match")]
     fn unshare_path(mut node: &mut Arc<Self>, key: K, should_descend: impl Fn(u8) -> bool) -> &mut Arc<Self> {
         while matches!(node.content, Content::Branch(bit_index, _) if should_descend(bit_index)) {
             let Content::Branch(bit_index, children) = Self::unshare_content(node) else {

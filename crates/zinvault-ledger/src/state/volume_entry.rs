@@ -102,6 +102,7 @@ impl VolumeEntry {
         if is_packable(volume) { Self::pack(volume) } else { Self::new(volume.clone()) }
     }
 
+    #[expect(clippy::expect_used, reason = "no collection has over u32::MAX items")]
     fn pack(volume: &Volume) -> Self {
         let mut bytes = Vec::with_capacity(4_096);
         volume.write_layout(PROTOCOL_VERSION, &mut bytes).expect("no collection of a volume exceeds u32::MAX items");
@@ -110,10 +111,12 @@ impl VolumeEntry {
         Self { summary: VolumeSummary::new(volume), packed: Some(packed), decoded: OnceLock::new() }
     }
 
+    #[expect(clippy::expect_used, reason = "only `pack` writes these bytes")]
     fn decompress(&self) -> Option<Vec<u8>> {
         Some(lz4_flex::block::decompress_size_prepended(self.packed.as_ref()?).expect("`pack` wrote these bytes"))
     }
 
+    #[expect(clippy::expect_used, reason = "only `pack` writes these bytes")]
     fn unpack(&self) -> Volume {
         let bytes = self.decompress().expect("an entry that is not decoded is packed");
         Volume::read_layout(PROTOCOL_VERSION, &mut &bytes[..]).expect("`pack` wrote these bytes")
@@ -130,6 +133,7 @@ impl VolumeEntry {
     }
 
     /// The caller must change no field on which the summary depends.
+    #[expect(clippy::expect_used, reason = "the entry is decoded first")]
     pub(super) fn get_volume_mut(&mut self) -> &mut Volume {
         self.get_volume();
         self.packed = None;

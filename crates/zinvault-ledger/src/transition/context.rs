@@ -193,11 +193,13 @@ impl<'a> Transition<'a> {
     }
 
     /// Returns an operator that a volume names or that was just looked up.
+    #[expect(clippy::expect_used, reason = "an inconsistent state must stop the node")]
     pub(crate) fn get_operator(&self, operator_id: &OperatorId) -> &Operator {
         self.state.get_operator(operator_id).expect("an operator is removed only when no volume names it")
     }
 
     /// See [`Transition::get_operator`].
+    #[expect(clippy::expect_used, reason = "an inconsistent state must stop the node")]
     pub(crate) fn get_operator_mut(&mut self, operator_id: &OperatorId) -> &mut Operator {
         self.state.operators.get_mut(*operator_id).expect("an operator is removed only when no volume names it")
     }

@@ -69,6 +69,7 @@ impl Transition<'_> {
     }
 
     /// Returns the leaves of the file and of its catalog entry.
+    #[expect(clippy::expect_used, reason = "`check_deal_at` has checked the balance")]
     fn charge_deal(
         &mut self,
         keyed: &KeyedDeal,

@@ -24,6 +24,7 @@ impl Transition<'_> {
     }
 
     /// Takes `duration_ms` from the operator's budget. An overdraft costs `demand_deposit` and a probation.
+    #[expect(clippy::expect_used, reason = "the fee is limited to the bond")]
     pub(super) fn charge_disruption(&mut self, operator_id: &OperatorId, duration_ms: u64) {
         if !self.state.rules().charges_disruptions {
             return;

@@ -16,6 +16,7 @@ fn subtract_credits(source: &mut Credits, required: Credits) -> Result<(), Batch
 
 impl Transition<'_> {
     /// Returns an account that the state names or that was just looked up.
+    #[expect(clippy::expect_used, reason = "an inconsistent state must stop the node")]
     pub(crate) fn get_account_mut(&mut self, account_id: &AccountId) -> &mut Account {
         self.state.accounts.get_mut(*account_id).expect("accounts are never removed")
     }

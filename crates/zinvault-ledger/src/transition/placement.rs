@@ -150,6 +150,7 @@ impl Transition<'_> {
     ///
     /// One of `alternatives` is taken only to avoid an owner's second copy or a site's third. The result breaks those
     /// limits only if all of them would. Both lists are in order of registration.
+    #[expect(clippy::expect_used, reason = "the draw returns one of its candidates")]
     pub(crate) fn place_copy<'a>(
         &mut self,
         drawn_id: OperatorId,

@@ -87,6 +87,7 @@ impl Transition<'_> {
     }
 
     /// An operator that cannot take a drill loses its turn.
+    #[expect(clippy::expect_used, reason = "the draw returns an existing volume")]
     fn start_due_drill(&mut self) {
         let (now_ms, operator_count) = (self.now_ms(), self.state.voters().voters.len().max(1) as u64);
         let is_needed = self.state.exceeds_min_rate_limit(operator_count);
