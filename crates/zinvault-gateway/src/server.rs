@@ -114,7 +114,9 @@ impl Gateway {
         let to_directory_error = |cause| GatewayError::DataDirectory { path: config.data_dir.clone(), cause };
         zinvault_fs::get_parent_directory(&config.data_dir).metadata().map_err(to_directory_error)?;
         Credentials::open(config, &accounts, Budgets::open(&config.data_dir).map_err(to_directory_error)?)?;
-        if let Some(path) = config.access_log.path.clone() {
+        // A start creates `data_dir`.
+        let is_outside = |path: &PathBuf| zinvault_fs::get_parent_directory(path) != config.data_dir;
+        if let Some(path) = config.access_log.path.clone().filter(is_outside) {
             zinvault_fs::get_parent_directory(&path)
                 .metadata()
                 .map_err(|cause| GatewayError::AccessLog { path, cause })?;

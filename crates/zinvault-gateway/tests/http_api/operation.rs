@@ -166,3 +166,16 @@ async fn stop_answers_waiting_requests_and_hands_their_upload_to_the_next_start(
     fixture.network.set_behavior(0..OPERATOR_COUNT, Behavior::Honest);
     fixture.expect_receipt(fixture.build_request(Method::GET, &format!("{location}?wait_ms=60000")), 200, b"a").await;
 }
+
+#[tokio::test]
+async fn check_accepts_an_access_log_only_in_a_directory_that_a_start_has() {
+    let fixture = Fixture::start(GatewayLimits::default()).await;
+    let mut config = fixture.config.clone();
+    config.data_dir.set_file_name("new-data");
+    for (path, expected) in [("requests.log", true), ("logs/requests.log", false)] {
+        config.access_log.path = Some(config.data_dir.join(path));
+        let config = config.clone();
+        let result = tokio::task::spawn_blocking(move || Gateway::check_config(&config)).await.unwrap();
+        assert_eq!(result.is_ok(), expected, "{path}: {result:?}");
+    }
+}
