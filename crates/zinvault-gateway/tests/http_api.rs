@@ -522,7 +522,10 @@ async fn unknown_query_keys_and_requests_for_privacy_are_refused() {
                 let path =
                     format!("{}?{query}", route.replace("{file_id}", &file_id).replace("{name}/{path}", "site/"));
                 let request = fixture.build_request(method.to_uppercase().parse().unwrap(), &path);
-                expect_error(request.bearer_auth("first"), 400, "bad_request").await;
+                // A site ignores the keys that others add to its links, and so looks for its missing manifest.
+                let is_ignored = route.starts_with("/v1/sites/") && !query.starts_with("limit");
+                let (status, code) = if is_ignored { (404, "not_found") } else { (400, "bad_request") };
+                expect_error(request.bearer_auth("first"), status, code).await;
             }
         }
     }

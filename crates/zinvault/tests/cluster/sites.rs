@@ -117,6 +117,7 @@ fn site_serves_its_prefix_as_the_public_may_read_it() {
     assert!(page.contains("&lt;img src=x onerror=alert(1)&gt; &amp; &quot;#1?") && !page.contains("<img"), "{page}");
     assert_eq!(expect_status(&devnet, "deeds/2027", 200).url().path(), "/v1/sites/deeds/2027/");
     expect_status(&devnet, "deeds/?limit=0", 400);
+    expect_status(&devnet, "deeds/?utm_source=mail", 200);
     for path in [
         "../outside.pdf",
         "%2e%2e/outside.pdf",

@@ -26,8 +26,8 @@ pub(super) enum Format {
     Json,
 }
 
+/// Other keys are ignored, since mail and social sites add their own to shared links.
 #[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
 struct Parameters {
     cursor: Option<String>,
     limit: Option<std::num::NonZeroUsize>,
