@@ -26,9 +26,12 @@ pub fn format_path(path: &Path) -> String {
     path.to_str().filter(|text| !text.contains(char::is_control)).map_or_else(|| format!("{path:?}"), str::to_owned)
 }
 
-/// Keeps a spreadsheet from evaluating `text` as a formula.
+/// Keeps a spreadsheet from evaluating `text` as a formula, also one that splits cells at semicolons or tabs.
 pub fn escape_cell(text: String) -> String {
-    if text.trim_start().starts_with(['=', '+', '-', '@']) { format!("'{text}") } else { text }
+    let escape_part = |part: &str| {
+        if part.trim_start().starts_with(['=', '+', '-', '@']) { format!("'{part}") } else { part.to_owned() }
+    };
+    text.split_inclusive([';', '\t', '\r', '\n']).map(escape_part).collect()
 }
 
 /// Prints one line on stderr. A full disk there must not stop work that is already paid for.
@@ -92,5 +95,19 @@ impl Reporter {
         let failed_count = self.failed_count.load(Ordering::Relaxed);
         ensure!(failed_count == 0, "{failed_count} of the files failed; each is named above");
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn formula_is_escaped_after_every_separator() {
+        for (text, expected) in
+            [(" =1", "' =1"), ("a;=1+1;b", "a;'=1+1;b"), ("a\t@b\n-c", "a\t'@b\n'-c"), ("a-b;c", "a-b;c")]
+        {
+            assert_eq!(escape_cell(text.into()), expected);
+        }
     }
 }
