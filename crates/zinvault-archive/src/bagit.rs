@@ -8,8 +8,11 @@ use std::path::{Path, PathBuf};
 use futures::StreamExt;
 use sha2::digest::DynDigest;
 use walkdir::WalkDir;
+use zinvault_catalog::View;
 use zinvault_client::FileVersion;
+use zinvault_client::time::get_current_time_ms;
 
+use super::scan::Root;
 use super::{ArchiveError, ArchivePath, IoContext, run_blocking};
 
 const MAX_CONCURRENT_HASHES: usize = 8;
@@ -195,6 +198,20 @@ pub async fn validate_bag(directory: &Path) -> Result<ValidatedFiles, ArchiveErr
     let problem_count = problems.len();
     problems.truncate(MAX_REPORTED_PROBLEMS);
     Err(ArchiveError::InvalidBag { path: directory.to_owned(), problem_count, problems: problems.join("\n  ") })
+}
+
+/// Fails if `view` has a file below the name of the bag `root` that the bag lacks. `put` deletes no such name, so
+/// `restore` would give an invalid bag.
+pub(super) async fn check_no_former_files(view: &View, root: &Root) -> Result<(), ArchiveError> {
+    let mut entries = view.list_entries(&[root.name.as_bytes(), b"/"].concat());
+    while let Some(entry) = entries.read_entry().await {
+        let is_in_bag =
+            entry.as_path().strip_prefix(root.name.as_path()).is_ok_and(|path| root.path.join(path).exists());
+        if !is_in_bag && !entry.is_expired(get_current_time_ms()) {
+            return Err(ArchiveError::FormerBagFile { path: entry.as_path().to_owned() });
+        }
+    }
+    Ok(())
 }
 
 #[cfg(test)]

@@ -78,6 +78,11 @@ pub enum ArchiveError {
     NoFiles { paths: Vec<PathBuf> },
     #[error("nothing was stored, since {path:?} is no valid bag; it has {problem_count} problems:\n  {problems}")]
     InvalidBag { path: PathBuf, problem_count: usize, problems: String },
+    #[error(
+        "nothing was stored, since the catalog has {path:?} and the bag does not, so the restored bag would be \
+         invalid; give the bag a new name with --as"
+    )]
+    FormerBagFile { path: PathBuf },
     #[error("the account's catalog has no path or file id {path:?}; `zinvault ls` lists them")]
     UnknownPath { path: String },
     #[error(

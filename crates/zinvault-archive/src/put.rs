@@ -23,6 +23,7 @@ use zinvault_client::receipt::{Receipt, ReceiptForm};
 use zinvault_client::{ClientError, Network, UploadRequest};
 
 use self::listing::{FILES_PER_WRITE, SavedFile};
+use super::bagit::check_no_former_files;
 use super::naming::{build_nested_root, build_root, has_other_shape, select_roots};
 use super::put_progress::FileProgress;
 use super::scan::{Root, Scan, ScanTotals, ScannedContent, ScannedFile};
@@ -139,12 +140,10 @@ impl Archive {
             catalog: catalog.clone(),
             attaches_entries,
             keeps_paths,
-
             options: options.clone(),
             progress: progress.clone(),
             report_file: Box::new(report_file),
             replaced_count: AtomicU64::new(0),
-
             failed_paths: Mutex::default(),
             read_permits: Semaphore::new(MAX_CONCURRENT_READS),
             is_repeating: false.into(),
@@ -203,6 +202,9 @@ impl Archive {
             }
             name => root_paths.iter().map(|path| build_root(path, name.clone())).collect::<Result<_, _>>()?,
         };
+        for root in roots.iter().filter(|_| options.store_manifest && !options.validated_files.is_empty()) {
+            check_no_former_files(&view, root).await?;
+        }
         let scan = Arc::new(self.apply_privacy(scan.with_roots(roots), options, &view).await?);
         let totals = scan.clone().compute_totals().await;
         if totals.file_count == 0 {

@@ -64,4 +64,8 @@ fn only_a_valid_bag_is_stored_and_it_is_restored_unchanged() {
     std::fs::write(bag.join("data/replaced"), "a file").unwrap();
     parse_success(build_put(&bag).output().unwrap());
     assert_eq!(restore_tree("second", "bag"), list_tree(&bag));
+
+    std::fs::remove_file(bag.join("data/replaced")).unwrap();
+    let output = build_put(&bag).arg("--bagit").output().unwrap();
+    assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("bag/data/replaced"));
 }
