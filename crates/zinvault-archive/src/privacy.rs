@@ -5,13 +5,13 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::sync::Arc;
 
-use zinvault_catalog::{Change, Entry, View};
+use zinvault_catalog::{Change, Entry, View, normalize_text};
 use zinvault_client::encryption::{Plaintext, has_private_prefix, is_possible_stored_size};
 use zinvault_client::{ClientError, Content, FileDigest, FileReader};
 
 use super::naming::{build_root, hash_local_path, resolve_local_path};
 use super::scan::{Root, Scan, ScannedContent};
-use super::{Archive, ArchiveError, PutOptions};
+use super::{Archive, ArchiveError, ArchivePath, PutOptions};
 
 /// Which files a `put` encrypts.
 #[derive(Debug, Clone, Default)]
@@ -38,6 +38,12 @@ impl Privacy {
         self.encrypts_all || !self.prefixes.is_empty() && list_root_names(root).iter().any(has_prefix)
     }
 
+    /// Returns whether `path` starts with one of the prefixes, regardless of case and Unicode composition.
+    fn has_similar_prefix(&self, path: &[u8]) -> bool {
+        let path = normalize_text(&String::from_utf8_lossy(path));
+        self.prefixes.iter().any(|prefix| path.starts_with(&normalize_text(prefix)))
+    }
+
     /// Fails if `root` has a private file that this run would not encrypt, as when `--encrypt` was forgotten.
     async fn check_root(&self, root: &Root, view: &View) -> Result<(), ArchiveError> {
         for name in list_root_names(root).iter().filter(|_| !self.encrypts_all && !self.allows_public) {
@@ -60,8 +66,9 @@ impl Root {
 }
 
 impl Scan {
-    /// Fails if the local file at `path` would be private, had the run named another of the directories above it.
-    pub(super) fn check_public_file(&self, root: &Root, path: &Path) -> io::Result<()> {
+    /// Fails if the local file at `path` would be private, had the run named another of the directories above it, or
+    /// if it or its `archive_path` differs from a private one only in its spelling.
+    pub(super) fn check_public_file(&self, root: &Root, path: &Path, archive_path: &ArchivePath) -> io::Result<()> {
         let Privacy { prefixes, allows_public, .. } = &self.privacy;
         if *allows_public || prefixes.is_empty() && self.private_origins.is_empty() {
             return Ok(());
@@ -74,8 +81,11 @@ impl Scan {
             let is_encrypted = |ancestor: &&Path| self.private_origins.contains(&hash_local_path(ancestor));
             let reason = match local_path.ancestors().find(is_encrypted) {
                 Some(ancestor) => format!("{ancestor:?} was stored with --encrypt"),
-                None if suffixes.any(|suffix| has_private_prefix(prefixes, suffix)) => {
+                None if suffixes.any(|suffix| self.privacy.has_similar_prefix(suffix)) => {
                     "its local path has one of encrypt_prefixes".into()
+                }
+                None if self.privacy.has_similar_prefix(archive_path.as_bytes()) => {
+                    "its path differs from one of encrypt_prefixes only in case or Unicode composition".into()
                 }
                 None => continue,
             };
@@ -149,5 +159,20 @@ impl Archive {
         }
         let reader = self.client.open_file_as(entry.digest.file_id, Some(self.account.clone())).await?;
         Ok(self.decrypt_own_file(&reader).await?.is_some())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn prefix_in_another_case_or_composition_is_similar() {
+        let privacy = Privacy { prefixes: vec!["Sealed/".into(), "M\u{fc}ller/".into()], ..Privacy::default() };
+        for (path, expected) in
+            [("sealed/a", true), ("Mu\u{308}ller/a", true), ("unsealed/a", false), ("Muller/a", false)]
+        {
+            assert_eq!(privacy.has_similar_prefix(path.as_bytes()), expected, "{path}");
+        }
     }
 }

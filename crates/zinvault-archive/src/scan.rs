@@ -272,7 +272,7 @@ impl Scan {
         let archive_path = ArchivePath::new(PathBuf::from_iter(names).into_os_string().into_vec())?;
         let (size, is_private) = (metadata.len(), self.privacy.is_private(root, archive_path.as_bytes()));
         if !is_private {
-            self.check_public_file(root, path)?;
+            self.check_public_file(root, path, &archive_path)?;
         }
         self.network
             .check_file_size(if is_private { compute_stored_size(size) } else { size })
@@ -290,7 +290,7 @@ fn hash_file(
     receipts: &ReceiptStore,
 ) -> Result<Vec<ScannedContent>, ArchiveError> {
     let archive_path = archive_path.with_path("store", path)?;
-    let (digest, version) = hash_stable_file(path, quiet_period).with_path("store", path)?;
+    let (digest, version) = hash_stable_file(path, quiet_period, secrets.is_some()).with_path("store", path)?;
     let local_file = Plaintext { digest, content: Content::VersionedFile { path: path.into(), version } };
     let describe_content = |(digest, content): (FileDigest, Content)| {
         let (receipt, now_ms) = (receipts.find_first_receipt(&digest.file_id), get_current_time_ms());

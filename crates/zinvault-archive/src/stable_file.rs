@@ -12,7 +12,6 @@ use zinvault_client::{FileDigest, FileHasher, FileVersion, SecretScanner};
 /// By default, a file counts as complete once it has not changed for this long.
 pub(super) const QUIET_PERIOD: Duration = Duration::from_secs(2);
 
-#[derive(Default)]
 struct Inspection(FileHasher, SecretScanner);
 
 impl Write for Inspection {
@@ -27,8 +26,12 @@ impl Write for Inspection {
 }
 
 /// Blocks the thread, for a new file until `quiet_period` has passed.
-pub(super) fn hash_stable_file(path: &Path, quiet_period: Duration) -> io::Result<(FileDigest, FileVersion)> {
-    let (file, mut inspection) = (File::open(path)?, Inspection::default());
+pub(super) fn hash_stable_file(
+    path: &Path,
+    quiet_period: Duration,
+    is_private: bool,
+) -> io::Result<(FileDigest, FileVersion)> {
+    let (file, mut inspection) = (File::open(path)?, Inspection(FileHasher::default(), SecretScanner::new(is_private)));
     let metadata = file.metadata()?;
     io::copy(&mut BufReader::with_capacity(64 << 10, file), &mut inspection)?;
     inspection.1.check_no_secret().map_err(io::Error::other)?;
@@ -53,12 +56,15 @@ mod tests {
     fn file_is_refused_while_its_writer_pauses_and_accepted_when_it_is_quiet() {
         let mut file = tempfile::NamedTempFile::new().unwrap();
         let path = file.path().to_owned();
-        let hash_thread = std::thread::spawn(move || hash_stable_file(&path, QUIET_PERIOD));
+        let hash_thread = std::thread::spawn(move || hash_stable_file(&path, QUIET_PERIOD, false));
         while !hash_thread.is_finished() {
             file.write_all(b"page").unwrap();
             std::thread::sleep(Duration::from_millis(300));
         }
         assert!(hash_thread.join().unwrap().unwrap_err().to_string().contains("still being written"));
-        assert_eq!(hash_stable_file(file.path(), QUIET_PERIOD).unwrap().0, FileDigest::from_file(file.path()).unwrap());
+        assert_eq!(
+            hash_stable_file(file.path(), QUIET_PERIOD, false).unwrap().0,
+            FileDigest::from_file(file.path()).unwrap()
+        );
     }
 }

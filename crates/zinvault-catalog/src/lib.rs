@@ -85,7 +85,7 @@ pub use snapshot::{Revision, get_real_time};
 pub use store::{CatalogStore, SavedEntry};
 use tree::{BlockReader, Secret, Sources};
 pub use uploads::CatalogClient;
-pub use view::{EntryCursor, FileCursor, RenewalRules, Setting, View, is_at_or_below};
+pub use view::{EntryCursor, FileCursor, RenewalRules, Setting, View, is_at_or_below, normalize_text};
 pub use writer::PendingWrite;
 
 pub use zinvault_client::AccountState;

@@ -66,6 +66,11 @@ pub fn is_at_or_below(path: &[u8], tree_path: &[u8]) -> bool {
     tree_path.is_empty() || matches!(path.strip_prefix(tree_path), Some([] | [b'/', ..]))
 }
 
+/// Removes the differences of case and of Unicode composition.
+pub fn normalize_text(text: &str) -> String {
+    icu_normalizer::ComposingNormalizerBorrowed::new_nfc().normalize(text).to_lowercase()
+}
+
 /// Current entries in the byte order of their paths.
 pub struct EntryCursor {
     records: Cursor,

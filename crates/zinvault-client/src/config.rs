@@ -21,10 +21,11 @@ fn warn_about_node_urls(urls: &[String]) {
 /// Refuses a prefix that no path has, since the files that it was meant for would be public.
 fn check_encrypt_prefixes(path: &Path, key: String, prefixes: &[String]) -> Result<(), ConfigError> {
     let is_pattern = |prefix: &String| {
-        prefix.starts_with('/') || prefix.starts_with("./") || prefix.contains('*') || prefix.contains("//")
+        let has_start = ["/", "./"].iter().any(|start| prefix.starts_with(start));
+        has_start || prefix.trim() != prefix || ["*", "//", "\\", "/,"].iter().any(|part| prefix.contains(part))
     };
-    let problem =
-        "has a leading `/` or `./`, a `//` or a `*`; expected the start of a catalog path, such as \"sealed/\"";
+    let problem = "has a leading `/` or `./`, white space at an end, or one of `//`, `/,`, `\\` and `*`; \
+                   expected the start of one catalog path, such as \"sealed/\"";
     if prefixes.iter().any(is_pattern) {
         Err(ConfigError::InvalidValue { path: path.to_owned(), key, problem })
     } else {
@@ -291,7 +292,7 @@ mod tests {
 
     #[test]
     fn prefix_that_would_match_no_path_is_refused() {
-        for prefix in ["/sealed/", "./sealed", "sealed/*", "s3://sealed/"] {
+        for prefix in ["/sealed/", "./sealed", "sealed/*", "s3://sealed/", "sealed\\", "sealed/ ", "b/, c/"] {
             let text = format!("[[accounts]]\ntoken = 't'\nkey_file = 'k'\nencrypt_prefixes = ['a/', '{prefix}']");
             assert!(read_gateway_error(&text).contains("accounts[0].encrypt_prefixes has a"), "{prefix}");
         }

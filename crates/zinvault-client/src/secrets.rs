@@ -10,7 +10,11 @@ use crate::{ClientError, Content, UploadRequest, run_blocking};
 
 /// A key file's field name in UTF-8 and in UTF-16 of either byte order, and that of a token in `cluster.json`.
 const SEED_FIELD_NAMES: [&[u8]; 3] = [b"secret_seed", b"s\0e\0c\0r\0e\0t\0_\0s\0e\0e\0d", b"s3_secret_access_key"];
-const SEED_DIGIT_COUNT: usize = 64;
+/// The start of an exported file key, in UTF-8 and UTF-16.
+const FILE_KEY_PREFIXES: [&[u8]; 2] = [b"zinvault-file-key-1:", b"f\0i\0l\0e\0-\0k\0e\0y\0-\x001\0:"];
+/// The first digits of the keys in the manual's test vectors.
+const EXAMPLE_KEY_STARTS: [&[u8]; 2] = [b"26558edc37db45e0", b"cb2c7f6112728647"];
+const MIN_KEY_DIGIT_COUNT: usize = 64;
 /// The field name and its value lie within this many bytes.
 const WINDOW_LENGTH: usize = 512;
 /// Content up to this length is also parsed as a gateway's configuration.
@@ -27,19 +31,24 @@ const MAX_INLINE_SCAN_LENGTH: usize = 1 << 20;
 /// Receives content in pieces. It finds a secret at any offset, as in a tar archive, but not in compressed data.
 #[derive(Default)]
 pub struct SecretScanner {
+    /// A private file may contain the keys of other private files.
+    is_private: bool,
     /// All content while it could be a configuration file, and later its last [`ACCOUNT_LENGTH`] bytes.
     kept_bytes: Vec<u8>,
     length: usize,
     has_key: bool,
+    has_file_key: bool,
     has_account: bool,
 }
 
-fn contains_key(bytes: &[u8]) -> bool {
-    SEED_FIELD_NAMES.iter().any(|name| {
+/// Returns whether the digits of a key follow any of `names`.
+fn contains_key(bytes: &[u8], names: &[&[u8]]) -> bool {
+    names.iter().any(|name| {
         memmem::find_iter(bytes, name).any(|offset| {
-            let text = bytes[offset..].iter().take(WINDOW_LENGTH).skip(name.len()).filter(|&&byte| byte != 0);
+            let text = bytes[offset..].iter().copied().take(WINDOW_LENGTH).skip(name.len()).filter(|&byte| byte != 0);
             let value = text.skip_while(|byte| !byte.is_ascii_alphanumeric());
-            value.take_while(|byte| byte.is_ascii_hexdigit()).count() >= SEED_DIGIT_COUNT
+            let digits = Vec::from_iter(value.take_while(u8::is_ascii_hexdigit));
+            digits.len() >= MIN_KEY_DIGIT_COUNT && !EXAMPLE_KEY_STARTS.iter().any(|start| digits.starts_with(start))
         })
     })
 }
@@ -71,11 +80,18 @@ fn contains_account(bytes: &[u8]) -> bool {
 }
 
 impl SecretScanner {
+    /// Creates a scanner for content that is encrypted before it is stored if `is_private`.
+    pub fn new(is_private: bool) -> Self {
+        Self { is_private, ..Self::default() }
+    }
+
     /// Appends `bytes` to the content.
     pub fn scan_bytes(&mut self, bytes: &[u8]) {
         let boundary_start = self.kept_bytes.len().saturating_sub(ACCOUNT_LENGTH);
         let boundary = [&self.kept_bytes[boundary_start..], &bytes[..bytes.len().min(ACCOUNT_LENGTH)]].concat();
-        self.has_key |= contains_key(&boundary) || contains_key(bytes);
+        let has_key = |names| contains_key(&boundary, names) || contains_key(bytes, names);
+        self.has_key |= has_key(&SEED_FIELD_NAMES);
+        self.has_file_key |= !self.is_private && has_key(&FILE_KEY_PREFIXES);
         self.has_account |= contains_account(&boundary) || contains_account(bytes);
         self.length = self.length.saturating_add(bytes.len());
         if self.length <= MAX_CONFIG_LENGTH {
@@ -89,6 +105,7 @@ impl SecretScanner {
     pub fn check_no_secret(&self) -> Result<(), WireError> {
         let secret = match () {
             () if self.has_key => "contains a Zinvault secret key",
+            () if self.has_file_key => "contains the key of a private file",
             () if self.has_account || self.is_gateway_config() => "contains a gateway configuration with tokens",
             () => return Ok(()),
         };
@@ -123,6 +140,7 @@ pub async fn check_content(request: &UploadRequest) -> Result<(), ClientError> {
     if request.is_scanned {
         return Ok(());
     }
+    let is_private = matches!(request.content, Content::Encrypted(_));
     let (content, size) = match &request.content {
         Content::Encrypted(content) => (&content.plaintext, content.plaintext_size),
         content => (content, request.digest.size),
@@ -130,7 +148,7 @@ pub async fn check_content(request: &UploadRequest) -> Result<(), ClientError> {
     let is_quick = matches!(content, Content::Memory(bytes) if bytes.len() <= MAX_INLINE_SCAN_LENGTH);
     let content = content.clone();
     let scan_content = move || {
-        let mut scanner = SecretScanner::default();
+        let mut scanner = SecretScanner::new(is_private);
         match content {
             Content::Memory(bytes) => scanner.scan_bytes(&bytes),
             content => {
@@ -174,6 +192,20 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    fn file_key_is_refused_only_in_public_content() {
+        let key = crate::encryption::AccountSecret([2; 32]).derive_file_key(&[3; 32]).export_text();
+        let encode_utf16 = |to_bytes: fn(u16) -> [u8; 2]| Vec::from_iter(key.encode_utf16().flat_map(to_bytes));
+        for variant in [key.clone().into(), encode_utf16(u16::to_le_bytes), encode_utf16(u16::to_be_bytes)] {
+            let content = [&[b' '; 950], &variant[..], b"\n"].concat();
+            assert!([37, 1000, usize::MAX].into_iter().all(|piece_length| is_refused(&content, piece_length)));
+            let mut scanner = SecretScanner::new(true);
+            scanner.scan_bytes(&content);
+            scanner.check_no_secret().unwrap();
+        }
+        assert!(!is_refused(include_bytes!("../../../docs/reference/private-file-format.md"), 1000));
     }
 
     const CONFIG_WITH_TOKEN: &str =

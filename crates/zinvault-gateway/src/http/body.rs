@@ -97,7 +97,8 @@ pub(super) async fn receive_upload(
         reader.capacity = 0;
     }
     let (mut digest, mut body) =
-        receive_body(services, &mut reader, &mut admission.spool_bytes, to_stored_size).await?;
+        receive_body(services, &mut reader, &mut admission.spool_bytes, to_stored_size, SecretScanner::new(is_private))
+            .await?;
     let plaintext = is_private.then_some(digest);
     if is_private {
         (digest, body) = Box::pin(encrypt_body(services, account_id, digest, body)).await?;
@@ -113,9 +114,9 @@ async fn receive_body(
     body: &mut PartReader<'_, '_>,
     spool_bytes: &mut Reservation,
     to_stored_size: fn(u64) -> u64,
+    mut scanner: SecretScanner,
 ) -> Result<(FileDigest, ReceivedBody), WireError> {
     let mut buffer = body.read_part().await?;
-    let mut scanner = SecretScanner::default();
     if body.is_finished {
         check_size(services, spool_bytes, to_stored_size(buffer.len() as u64))?;
         scanner.scan_bytes(&buffer);

@@ -9,7 +9,7 @@ use axum::response::IntoResponse;
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use serde::{Deserialize, Serialize};
-use zinvault_catalog::{CatalogClient, EntryDocument, View};
+use zinvault_catalog::{CatalogClient, EntryDocument, View, normalize_text};
 use zinvault_client::time::format_timestamp;
 use zinvault_client::wire::{ErrorCode, WireError};
 use zinvault_ledger::ids::FileId;
@@ -100,11 +100,6 @@ async fn find_paths(view: &View, file_id: FileId, parameters: &Parameters) -> Re
             file.get_latest_path().map(|path| FormerFile { path: path.to_string_lossy().into(), expires_at });
     }
     Ok(page)
-}
-
-/// Removes the differences of case and of Unicode composition.
-fn normalize_text(text: &str) -> String {
-    icu_normalizer::ComposingNormalizerBorrowed::new_nfc().normalize(text).to_lowercase()
 }
 
 async fn scan_paths(view: &View, parameters: &Parameters) -> Result<Page, WireError> {

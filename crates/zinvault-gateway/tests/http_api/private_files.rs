@@ -163,3 +163,10 @@ async fn limits_apply_to_the_ciphertext_and_a_refused_body_leaves_nothing() {
     wait_until(|| !has_plaintext()).await;
     expect_status(build_upload(&plaintext[..2 * MIB]), 201).await;
 }
+
+#[tokio::test]
+async fn exported_key_is_accepted_only_in_a_private_file() {
+    let (fixture, key) = (Fixture::start_with_catalog_logs().await, format!("zinvault-file-key-1:{}", "7".repeat(128)));
+    expect_error(fixture.build_upload("first", "", key.as_bytes()), 400, "bad_request").await;
+    expect_status(fixture.build_upload("first", "?encrypt=true&wait_ms=120000", key.as_bytes()), 201).await;
+}

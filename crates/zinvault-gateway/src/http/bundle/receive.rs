@@ -60,10 +60,11 @@ async fn receive_part(
     reader: &mut MultipartReader<'_, '_>,
     head: &PartHead,
     grant: &Grant,
+    is_private: bool,
     mut writer: Box<SpoolWriter>,
     mut reserve_size: impl FnMut(u64) -> Result<(), WireError>,
 ) -> Result<(FileDigest, Box<SpoolWriter>), WireError> {
-    let (mut scanner, mut checks) = (SecretScanner::default(), DigestChecks::from_headers(&head.headers)?);
+    let (mut scanner, mut checks) = (SecretScanner::new(is_private), DigestChecks::from_headers(&head.headers)?);
     let (mut next_chunk, mut size) = (reader.read_chunk().await?, 0);
     let mut filter = IndexFilter::new(grant);
     reserve_size(0)?;
@@ -110,10 +111,11 @@ pub(super) async fn receive_bundle(
         };
         let receive_file = async {
             if !is_private {
-                return receive_part(&mut reader, &head, request.grant, writer, reserve_size).await;
+                return receive_part(&mut reader, &head, request.grant, is_private, writer, reserve_size).await;
             }
             let (digest, plaintext_writer) =
-                receive_part(&mut reader, &head, request.grant, create_writer().await?, reserve_size).await?;
+                receive_part(&mut reader, &head, request.grant, is_private, create_writer().await?, reserve_size)
+                    .await?;
             attributes.set_plaintext(Some(&digest));
             let mut writer =
                 append_ciphertext(uploads.get_catalog(&account_id), digest, plaintext_writer, writer).await?;
