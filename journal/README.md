@@ -147,6 +147,7 @@ Designs that lost lie beside their entries as patches.
 - [Blocks for distant operators](decisions/distant-operators.md)
 - [Fault runner](decisions/fault-runner.md)
 - [Fuzzing and floods](decisions/fuzzing.md)
+- [Lints against panics in the ledger and consensus crates](decisions/ledger-lints.md)
 - [Load tests and the baseline](decisions/load-tests.md)
 - [Recovery from a partition](decisions/partition-recovery.md)
 - [Streams, gossip settings and link faults](decisions/network.md)

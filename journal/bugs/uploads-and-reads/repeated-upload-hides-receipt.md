@@ -15,3 +15,7 @@ saved again, which is the worse error. So that change was rejected without being
 Expected failure: `request_without_name_id_keeps_its_receipt_during_a_repeated_upload`.
 
 Since then, a gateway that has the earlier upload in memory gives its receipt to a request without a token or an `account_id`, and puts the `account_id` into the `Location` of the repeated upload. That test passes. A gateway that has not seen the earlier upload cannot tell such a request from its sender's.
+
+That gateway's `202` now has the saved receipt as `earlier_receipt`, so nothing is hidden, and no sender takes it for its own result:
+`gateway_that_has_not_seen_the_first_upload_gives_its_receipt_beside_a_repeated_one`. The status stays. It could change only if every `Location` named the account,
+since the gateway writes that header before its look-up has ended. Clients that append `?wait_ms=` to it, as this project's own tests do, would break.
