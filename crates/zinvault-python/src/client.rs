@@ -62,6 +62,16 @@ impl Session {
     }
 }
 
+impl Drop for Session {
+    /// A forked process leaks the client. Dropping it would wake its tasks, under locks that a thread of the parent may
+    /// have held at the fork.
+    fn drop(&mut self) {
+        if self.runtime.is_inherited() {
+            std::mem::forget((self.client.clone(), self.archive.take()));
+        }
+    }
+}
+
 fn parse_file_id(text: &str) -> PyResult<FileId> {
     text.parse().map_err(|_| PyValueError::new_err(format!("file_id {text:?} is not 64 hexadecimal digits")))
 }
@@ -181,5 +191,38 @@ impl Client {
     #[pyo3(signature = (*_exception))]
     fn __exit__(&self, python: Python, _exception: &Bound<PyTuple>) -> PyResult<()> {
         self.close(python)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+
+    use zinvault_client::Network;
+    use zinvault_ledger::crypto::Keyring;
+
+    use super::*;
+
+    #[test]
+    fn only_the_process_that_has_created_a_session_drops_its_client() {
+        let genesis_path =
+            Path::new(env!("CARGO_MANIFEST_DIR")).join("../zinvault-catalog/tests/release-0.1.0/genesis.json");
+        // Nothing drives it, so the client's tasks never run.
+        let idle_runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+        let _context = idle_runtime.enter();
+        for (process_id, released_count) in [(std::process::id(), 2), (0, 0)] {
+            let network = Network::read_genesis_file(&genesis_path).unwrap();
+            let client = zinvault_client::Client::start(network, &[], None).unwrap();
+            let account = AccountKey::new(Keyring::from_seed(&[1; 32]), None);
+            let session = Session {
+                archive: Some(Archive::new(client.clone(), account, Path::new("receipts"))),
+                put_options: PutOptions::from_config(&ClientConfig::default(), client.network()),
+                client: client.clone(),
+                runtime: Runtime::for_process(process_id),
+            };
+            let reference_count = Arc::strong_count(&client);
+            drop(session);
+            assert_eq!(reference_count - Arc::strong_count(&client), released_count);
+        }
     }
 }
