@@ -48,7 +48,9 @@ fn check_restricted_processes(devnet: &mut Devnet) {
     command.args(&RESTRICTED_SHELL[1..]).args([env!("CARGO_BIN_EXE_zinvault"), "put", "files", "--json", "--config"]);
     parse_success(command.arg(&devnet.cluster.clients[0].config).current_dir(devnet.get_path("")).output().unwrap());
     let height = devnet.get_tip_height(1);
-    wait_until("node 0 follows the chain", Duration::from_secs(30), || devnet.get_tip_height(0) >= height);
+    // A node that is short of descriptors may close this request's connection.
+    let get_height = || devnet.get_node_json(0, "/v1/status")?["tip_height"].as_u64();
+    wait_until("node 0 follows the chain", Duration::from_secs(30), || get_height() >= Some(height));
 }
 
 fn check_stalled_log_reader(devnet: &mut Devnet) {
@@ -99,7 +101,7 @@ fn check_proxy(devnet: &Devnet) {
     parse_success(command.env("no_proxy", "127.0.0.1").output().unwrap());
     assert!(request_lines.try_recv().is_err());
     assert!(!command.env_remove("no_proxy").output().unwrap().status.success());
-    assert!(request_lines.try_recv().unwrap().contains(" http://127.0.0.1:"));
+    assert!(request_lines.recv_timeout(Duration::from_secs(30)).unwrap().contains(" http://127.0.0.1:"));
 }
 
 /// Starts an observer without a `[devnet]` section, once with the right genesis file and once with a wrong one.
@@ -146,7 +148,9 @@ fn check_status_without_holders(devnet: &Devnet) {
         deal.entry.expires_at_ms = 1;
         assert_eq!(client.get_deal_status(&deal).await.unwrap().availability, Some(Availability::Expired));
     });
-    let standbys = devnet.get_standbys(file_id);
+    // A receipt does not wait for the last standby, and the status lists only attested copies.
+    let get_standbys = || Some(devnet.get_standbys(file_id)).filter(|standbys| standbys.len() >= 2);
+    let standbys = poll_until(devnet.get_intervals(90), get_standbys).expect("the file has fewer than two standbys");
     devnet.kill_nodes(&devnet.list_holders(&receipt));
     assert_eq!(fetch_json(&status_path)["availability"], "available");
     devnet.kill_nodes(&standbys);
