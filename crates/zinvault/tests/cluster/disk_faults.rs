@@ -96,16 +96,19 @@ fn flipped_bytes_and_deleted_files_of_a_running_node_are_healed() {
 
 #[test]
 fn a_rolled_back_disk_and_an_emptied_disk_are_refilled() {
-    let mut devnet = Devnet::start("--operators 5");
+    let mut devnet = Devnet::start("--operators 5 --set volume_bytes=1000000");
     let mut files = save_files(&devnet, 2, 300_000);
     let index = files[0].holders[0];
     let (data_dir, backup) = (devnet.cluster.nodes[index].data_dir.clone(), devnet.get_path("backup"));
     devnet.kill_nodes(&[index]);
     copy_directory(&data_dir, &backup);
     devnet.restart_nodes(&[index]);
+    let is_synced = || devnet.get_node_json(index, "/v1/status").is_some_and(|status| status["synced"] == true);
+    wait_until("the restarted node is synced", devnet.get_intervals(60), is_synced);
+    // An account keeps to one volume, which may lack the node, so each of these files fills its volume.
     while !files[2..].iter().any(|file| file.holders.contains(&index)) {
         assert!(files.len() < 30, "the restarted node is given no upload");
-        let content = generate_content(files.len() as u64, 100_000);
+        let content = generate_content(files.len() as u64, 1_000_000);
         let file_id = devnet.start_upload(&content);
         files.push(SavedFile { holders: devnet.list_holders(&devnet.wait_for_receipt(&file_id)), content, file_id });
     }
@@ -140,8 +143,16 @@ fn unwritable_pack_and_failed_replica_disk_are_replaced() {
         fs::remove_file(&path).and_then(|()| fs::create_dir(&path)).unwrap();
     }
     let replica_dir = &devnet.cluster.nodes[second_index].replica_dir;
-    fs::rename(replica_dir, devnet.get_path("detached")).and_then(|()| fs::write(replica_dir, "")).unwrap();
-    assert_repaired(&devnet, &files, &[first_index, second_index], failure_time);
+    fs::rename(replica_dir, devnet.get_path("detached")).unwrap();
+    // The node creates a missing directory again.
+    while fs::write(replica_dir, "").is_err() {
+        fs::remove_dir_all(replica_dir).unwrap();
+    }
+    // The first node's disk works, so it may replace the second in a volume that it did not hold.
+    let (held_files, other_files): (Vec<_>, Vec<_>) =
+        files.into_iter().partition(|file| file.holders.contains(&first_index));
+    assert_repaired(&devnet, &held_files, &[first_index, second_index], failure_time);
+    assert_repaired(&devnet, &other_files, &[second_index], failure_time);
     assert!(is_reported_faulty(&devnet, second_index, "the replica directory cannot be written"));
     assert_eq!(devnet.get_node_json(first_index, "/v1/status").unwrap()["synced"], true);
     assert!(save_files(&devnet, 8, 1_000).iter().all(|file| !file.holders.contains(&second_index)));
