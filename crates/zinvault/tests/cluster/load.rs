@@ -30,7 +30,8 @@ fn ten_operators_sustain_two_thousand_uploads_a_minute() {
 
 #[test]
 fn bench_fails_when_receipts_do_not_come() {
-    let devnet = Devnet::start("--operators 4");
+    // The first receipts would come after 7 s: well after the kill, and before the timeout.
+    let devnet = Devnet::start("--operators 4 --set confirmation_depth=32");
     let bench = devnet.start_bench(
         "--rate 1200 --duration 2 --timeout-intervals 10 --kill-operators 2 --kill-after 1 --fault-duration 10",
     );
