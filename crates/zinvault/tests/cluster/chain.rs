@@ -108,9 +108,10 @@ fn lost_quorum_pauses_the_chain_and_a_lone_restarted_node_is_not_synced() {
     let mut devnet = Devnet::start(FAST_NETWORK);
     assert_progress(&devnet, &[0, 1, 2, 3], 4);
     devnet.kill_nodes(&[2, 3]);
-    let is_paused = || get_status(&devnet, 0)["pause_reason"].as_str().is_some_and(|reason| reason.contains("votes"));
-    wait_until("node 0 reports the lost quorum", TIMEOUT, is_paused);
-    assert_eq!(devnet.get_tip_height(0), get_finalized_height(&devnet, 0) + devnet.cluster.confirmation_depth);
+    let is_paused = |status: &Value| status["pause_reason"].as_str().is_some_and(|reason| reason.contains("votes"));
+    let status = poll_until(TIMEOUT, || Some(get_status(&devnet, 0)).filter(is_paused));
+    let status = status.expect("node 0 does not report the lost quorum");
+    assert_eq!(status["tip_height"], status["finalized_height"].as_u64().unwrap() + devnet.cluster.confirmation_depth);
 
     devnet.kill_nodes(&[0, 1]);
     devnet.restart_nodes(&[0]);
