@@ -38,7 +38,10 @@ impl Scenario {
             let content = generate_content(seed, 100_000);
             let file_id = devnet.start_upload(&content);
             let (_, deal) = wait_for_record(&devnet, CHEATER_INDEX, |record| record["file_id"] == file_id);
-            let volume_id = serde_json::from_value(deal["volume_id"].clone()).unwrap();
+            // A deal that is released before the cheater misbehaves gets another volume.
+            let record =
+                if misbehavior == Misbehavior::DeletesLater { devnet.wait_for_receipt(&file_id) } else { deal };
+            let volume_id = serde_json::from_value(record["volume_id"].clone()).unwrap();
             if cheater.holds_volume(volume_id) {
                 return Self {
                     cheater,

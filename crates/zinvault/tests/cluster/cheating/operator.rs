@@ -223,7 +223,7 @@ impl Services {
         holdings.add_deals(deals);
         self.contents.lock().iter().for_each(|content| holdings.add_file(content));
         let mut chunks = holdings.extend_copy(&self.operator_id, volume, self.context.network_id);
-        for (position, chunk) in (0..).zip(&mut chunks).filter(|_| volume.is_open()) {
+        for (position, chunk) in (0..).zip(&mut chunks).filter(|_| !volume.is_founding()) {
             if self.misbehavior == Misbehavior::SealsNothing || self.is_omitted(position) {
                 chunk.sealed.fill(0);
             }
