@@ -130,8 +130,9 @@ fn first_receipt_and_paths_outlive_the_first_term() {
     // Nothing renews this file, whose term ends after the first term of every catalog file so far.
     devnet.build_upload(&devnet.cluster.clients[2].token, b"marker").send().unwrap().error_for_status().unwrap();
     let marker_path = format!("/v1/files/{}", compute_file_id(b"marker"));
-    let is_due = || !run_as_first_client(&devnet, "expiries --within 15s").is_empty();
-    wait_until("the term nearly ends", Duration::from_secs(90), is_due);
+    // The next three commands must run in the second half of both terms, and end before the first one does.
+    let is_due = || !run_as_second_client("expiries --within 40s").is_empty();
+    wait_until("over half of the later term has passed", Duration::from_secs(90), is_due);
     assert_eq!(run_as_first_client(&devnet, "renew --within 1year").len(), 1);
     run_as_second_client("put repeated --as second");
     let expiries = list_field(&run_as_second_client("ls"), "expires_at");
