@@ -113,26 +113,32 @@ impl Devnet {
         blocks.iter().flat_map(|block| block["records"].as_array().unwrap().clone()).collect()
     }
 
-    /// Sums the prices of the account's catalog entries that no block has released.
-    pub fn sum_entry_prices(&self) -> u64 {
-        let mut leaves_by_volume = BTreeMap::<_, Vec<Value>>::new();
+    /// Lists the account's records of `record_type`, `deal` or `catalog_entry`, that no block has released.
+    fn list_paid_records(&self, record_type: &str) -> Vec<Value> {
+        let mut leaves = Vec::<Value>::new();
         for record in self.list_records() {
-            let leaves = leaves_by_volume.entry(record["volume_id"].as_u64()).or_default();
             match record["type"].as_str().unwrap() {
                 "deal" | "catalog_entry" => leaves.push(record),
-                "deals_released" => leaves.truncate(record["prefix"]["deal_count"].as_u64().unwrap() as usize),
+                "deals_released" => {
+                    let mut kept_indices = 0..record["prefix"]["deal_count"].as_u64().unwrap();
+                    leaves.retain(|leaf| leaf["volume_id"] != record["volume_id"] || kept_indices.next().is_some());
+                }
                 _ => {}
             }
         }
         let account_id = self.cluster.clients[0].account_id.to_string();
-        let is_own_entry = |leaf: &Value| leaf["type"] == "catalog_entry" && leaf["account_id"] == account_id;
-        leaves_by_volume.into_values().flatten().filter(is_own_entry).map(|leaf| leaf["price"].as_u64().unwrap()).sum()
+        leaves.retain(|leaf| leaf["type"] == record_type && leaf["account_id"] == account_id);
+        leaves
     }
 
-    /// Lists the file ids and prices of the account's deals in the blocks of the first node.
+    /// Sums the prices of the account's catalog entries that no block has released.
+    pub fn sum_entry_prices(&self) -> u64 {
+        self.list_paid_records("catalog_entry").iter().map(|entry| entry["price"].as_u64().unwrap()).sum()
+    }
+
+    /// Lists the file ids and prices of the account's deals that no block has released.
     pub fn list_deals(&self) -> Vec<(String, u64)> {
-        let (account_id, records) = (self.cluster.clients[0].account_id.to_string(), self.list_records().into_iter());
-        let deals = records.filter(|record| record["type"] == "deal" && record["account_id"] == account_id);
+        let deals = self.list_paid_records("deal").into_iter();
         deals.map(|deal| (deal["file_id"].as_str().unwrap().to_owned(), deal["price"].as_u64().unwrap())).collect()
     }
 
