@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Stdio};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 use serde_json::Value;
@@ -74,8 +74,16 @@ impl Devnet {
         self.cluster.block_interval() * count
     }
 
+    /// After SIGSTOP, it returns once the node runs no further instruction.
     pub fn signal_node(&self, index: usize, signal: Signal) {
-        signal_if_running(&self.cluster.nodes[index].process, signal).unwrap();
+        let process = &self.cluster.nodes[index].process;
+        signal_if_running(process, signal).unwrap();
+        // All threads keep running until one of them has received the signal.
+        let (start_time, is_running) = (Instant::now(), |state: &char| !"TZ".contains(*state));
+        while signal == Signal::STOP && list_thread_states(process).first().is_some_and(is_running) {
+            assert!(start_time.elapsed() < Duration::from_secs(60), "node {index} does not stop");
+            std::thread::sleep(Duration::from_millis(1));
+        }
     }
 
     /// Sends SIGKILL to all of `indices` at once, and waits until their ports are closed.
@@ -172,8 +180,21 @@ impl Drop for Devnet {
     }
 }
 
+/// Lists the state of each thread, the main one first: `T` if it is stopped, and `Z` if it has ended. Needs `/proc`.
+fn list_thread_states(process: &ProcessInfo) -> Vec<char> {
+    let tasks = std::fs::read_dir(format!("/proc/{}/task", process.pid)).into_iter().flatten().flatten();
+    let statuses = tasks.filter_map(|task| std::fs::read_to_string(task.path().join("status")).ok());
+    statuses.filter_map(|status| status.split_once("State:\t")?.1.chars().next()).collect()
+}
+
 /// Returns whether every thread of `process` has ended. Without `/proc`, it is always true.
 fn has_exited(process: &ProcessInfo) -> bool {
-    let mut tasks = std::fs::read_dir(format!("/proc/{}/task", process.pid)).into_iter().flatten().flatten();
-    tasks.all(|task| std::fs::read_to_string(task.path().join("status")).map_or(true, |it| it.contains("(zombie)")))
+    list_thread_states(process).iter().all(|&state| state == 'Z')
+}
+
+/// Stops `processes`, and waits until their system calls have returned. SIGKILL alone can cut a write short.
+pub fn stop_between_writes(processes: &[&ProcessInfo]) {
+    processes.iter().for_each(|process| signal_if_running(process, Signal::STOP).unwrap());
+    let is_stopped = |process: &&ProcessInfo| list_thread_states(process).iter().all(|&state| "TZ".contains(state));
+    wait_until("all threads are stopped", Duration::from_secs(60), || processes.iter().all(is_stopped));
 }

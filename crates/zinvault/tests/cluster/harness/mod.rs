@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 use std::time::{Duration, Instant};
 
-pub use devnet::{Devnet, acquire_slot, start_network};
+pub use devnet::{Devnet, acquire_slot, start_network, stop_between_writes};
 use serde_json::Value;
 pub use uplink::Uplink;
 

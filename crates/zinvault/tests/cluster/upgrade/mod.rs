@@ -16,7 +16,7 @@ use zinvault_ledger::version::PROTOCOL_VERSION;
 use self::load::Upload;
 use crate::harness::{
     Devnet, build_command, compute_file_id, generate_content, parse_success, run_command, run_failing_command,
-    wait_until,
+    stop_between_writes, wait_until,
 };
 
 const NEW_BINARY: &str = env!("CARGO_BIN_EXE_zinvault");
@@ -39,6 +39,18 @@ fn start_new_binary(devnet: &mut Devnet, index: usize) {
     NEW_BINARY.clone_into(&mut devnet.cluster.nodes[index].process.command[0]);
     devnet.restart_nodes(&[index]);
     wait_for_status(devnet, index, "catches up", |_| true);
+}
+
+/// A write that SIGKILL tears would be logged like the damage that [`assert_no_damage`] looks for.
+fn kill_nodes_between_writes(devnet: &Devnet, indices: &[usize]) {
+    stop_between_writes(&Vec::from_iter(indices.iter().map(|&index| &devnet.cluster.nodes[index].process)));
+    devnet.kill_nodes(indices);
+}
+
+/// Like [`kill_nodes_between_writes`] for the gateway, which then runs the new binary.
+fn replace_gateway(devnet: &mut Devnet) {
+    stop_between_writes(&[&devnet.cluster.gateways[0]]);
+    devnet.crash_and_restart_gateway();
 }
 
 /// A node replaces unreadable data from its peers, which would hide a broken format.

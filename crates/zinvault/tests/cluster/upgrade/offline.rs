@@ -10,8 +10,8 @@ use super::office::Office;
 use super::protected_files::ProtectedFiles;
 use super::transfers::Transfers;
 use super::{
-    NEW_BINARY, assert_no_damage, assert_same_chain, assert_saved_and_paid_once, get_old_binary, start_new_binary,
-    wait_for_current_version, wait_for_status,
+    NEW_BINARY, assert_no_damage, assert_same_chain, assert_saved_and_paid_once, get_old_binary,
+    kill_nodes_between_writes, replace_gateway, start_new_binary, wait_for_current_version, wait_for_status,
 };
 use crate::harness::{Devnet, build_command, list_files, run_command, run_failing_command, wait_until};
 
@@ -86,7 +86,7 @@ fn network_that_was_killed_under_load_keeps_every_file_name_receipt_and_balance(
     std::fs::remove_dir_all(&devnet.cluster.nodes[NEWCOMER].data_dir).unwrap();
     let (initial_balance, load) = (devnet.get_balance(), Load::start(&devnet));
     let office = Office::store_files(&devnet, &old_binary);
-    devnet.kill_nodes(&[STALE_OBSERVER]);
+    kill_nodes_between_writes(&devnet, &[STALE_OBSERVER]);
     let read_snapshots = || {
         Vec::from_iter(
             (0..LAGGARD).map(|index| std::fs::read(devnet.cluster.nodes[index].data_dir.join("chain/snapshot")).ok()),
@@ -96,11 +96,11 @@ fn network_that_was_killed_under_load_keeps_every_file_name_receipt_and_balance(
     wait_until("the approvers have later snapshots", devnet.get_intervals(180), || {
         read_snapshots().iter().zip(&old_snapshots).all(|(new, old)| new != old)
     });
-    devnet.kill_nodes(&[LAGGARD]);
+    kill_nodes_between_writes(&devnet, &[LAGGARD]);
     let transfers = Transfers::make_transfers(&devnet, &old_binary);
-    devnet.kill_nodes(&[0, 1, 2, 3]);
+    kill_nodes_between_writes(&devnet, &[0, 1, 2, 3]);
     std::thread::sleep(devnet.get_intervals(2));
-    devnet.crash_and_restart_gateway();
+    replace_gateway(&mut devnet);
 
     let (config, file_hashes) = (devnet.cluster.nodes[0].config.clone(), hash_node_files(&devnet, 0));
     let message = run_failing_command(&[&"node", &"--config", &config]);
@@ -145,10 +145,10 @@ fn names_standbys_and_parity_of_version_2_outlast_the_migration_and_three_holder
     let mut devnet = Devnet::start_with_binary(&get_old_binary(), options);
     let protected_files = ProtectedFiles::store_files(&devnet);
     let indices = Vec::from_iter(0..devnet.cluster.nodes.len());
-    devnet.kill_nodes(&indices);
+    kill_nodes_between_writes(&devnet, &indices);
     let files = agree_on_plan(&devnet, &indices);
     migrate_and_start_nodes(&mut devnet, &indices, &files);
-    devnet.crash_and_restart_gateway();
+    replace_gateway(&mut devnet);
     wait_for_current_version(&devnet, 0);
     let mut old_client = Command::new(get_old_binary());
     let output = old_client.args(["balance", "--config"]).arg(&devnet.cluster.clients[2].config).output().unwrap();

@@ -7,8 +7,8 @@ use zinvault_ledger::version::PROTOCOL_VERSION;
 use super::load::Load;
 use super::office::Office;
 use super::{
-    NEW_BINARY, assert_no_damage, assert_same_chain, assert_saved_and_paid_once, get_old_binary, start_new_binary,
-    wait_for_current_version, wait_for_status,
+    NEW_BINARY, assert_no_damage, assert_same_chain, assert_saved_and_paid_once, get_old_binary,
+    kill_nodes_between_writes, replace_gateway, start_new_binary, wait_for_current_version, wait_for_status,
 };
 use crate::harness::{Devnet, parse_success};
 
@@ -30,8 +30,8 @@ fn released_network_is_upgraded_one_process_at_a_time_under_load() {
     std::fs::remove_dir_all(&devnet.cluster.nodes[NEWCOMER].data_dir).unwrap();
     let (initial_balance, load) = (devnet.get_balance(), Load::start(&devnet));
     let office = Office::store_files(&devnet, &old_binary);
-    devnet.kill_nodes(&[DEAD_NODE]);
-    devnet.crash_and_restart_gateway();
+    kill_nodes_between_writes(&devnet, &[DEAD_NODE]);
+    replace_gateway(&mut devnet);
     crate::repair::wait_for_record(&devnet, LAGGARD, |record| record["type"] == "repair_assigned");
 
     let start_time = Instant::now();
@@ -42,7 +42,7 @@ fn released_network_is_upgraded_one_process_at_a_time_under_load() {
                 devnet.heal_partition();
                 parse_success(put_with_old_client(&devnet, "in the mixed network"));
             }
-            6 => devnet.kill_nodes(&[2]),
+            6 => kill_nodes_between_writes(&devnet, &[2]),
             7 => {
                 start_new_binary(&mut devnet, 2);
                 // The dead node may have lost its weight, and then the next upgrade activates the new version.
@@ -50,7 +50,7 @@ fn released_network_is_upgraded_one_process_at_a_time_under_load() {
             }
             _ => {}
         }
-        devnet.kill_nodes(&[index]);
+        kill_nodes_between_writes(&devnet, &[index]);
         start_new_binary(&mut devnet, index);
         std::thread::sleep(devnet.get_intervals(3));
     }
@@ -61,7 +61,7 @@ fn released_network_is_upgraded_one_process_at_a_time_under_load() {
     std::thread::sleep(devnet.get_intervals(20));
 
     let height = devnet.get_tip_height(0);
-    devnet.kill_nodes(&[LAGGARD]);
+    kill_nodes_between_writes(&devnet, &[LAGGARD]);
     for index in [LAGGARD, NEWCOMER] {
         start_new_binary(&mut devnet, index);
         wait_for_status(&devnet, index, "follows the new version", |it| {
@@ -93,9 +93,9 @@ fn released_network_that_was_killed_under_load_resumes_with_the_new_binary() {
     let mut devnet = Devnet::start_with_binary(&get_old_binary(), "--operators 4");
     let (initial_balance, load) = (devnet.get_balance(), Load::start(&devnet));
     let office = Office::store_files(&devnet, &get_old_binary());
-    devnet.kill_nodes(&[0, 1, 2, 3]);
+    kill_nodes_between_writes(&devnet, &[0, 1, 2, 3]);
     std::thread::sleep(devnet.get_intervals(2));
-    devnet.crash_and_restart_gateway();
+    replace_gateway(&mut devnet);
     devnet.cluster.nodes.iter_mut().for_each(|node| NEW_BINARY.clone_into(&mut node.process.command[0]));
     devnet.restart_nodes(&[0, 1, 2, 3]);
     wait_for_current_version(&devnet, 0);
