@@ -3,6 +3,7 @@
 # Measures the client side on a new local network. Needs curl, jq and GNU time.
 #   receipt-delay COUNT time from the k-th block to the response, for COUNT uploads through the gateway
 #   large-file MIB      time and peak memory of put and get, and the gateway's read rate
+#   large-upload MIB    time to the receipt of one file by HTTP, S3, a multipart upload and put, and the nodes' CPU time
 #   interfaces COUNT    the command line, the gateway and the library, on one file and on COUNT
 #   directory COUNT     time and peak memory of put, for a tenth of COUNT files and for COUNT
 #   resume COUNT        put of COUNT files, killed at 60% and run again, then restore
@@ -150,10 +151,14 @@ measure_resume() {
     diff -r tree restored/tree
 }
 
+get_rclone_remote() {
+    jq -r '":s3,provider=Other,access_key_id=\(.clients[0].s3_access_key_id)"
+        + ",secret_access_key=\(.clients[0].s3_secret_access_key),endpoint=\(.gateways[0].s3_url | tojson):"' cluster.json
+}
+
 measure_rclone() {
     ulimit -n "$(ulimit -Hn)"
-    remote=$(jq -r '":s3,provider=Other,access_key_id=\(.clients[0].s3_access_key_id)"
-        + ",secret_access_key=\(.clients[0].s3_secret_access_key),endpoint=\(.gateways[0].s3_url | tojson):"' cluster.json)
+    remote=$(get_rclone_remote)
     for name in {2048,280000}-{1,2,3}; do
         create_files "put-$name" "$number" "${name%-*}"
         create_files "rclone-$name" "$number" "${name%-*}"
@@ -247,6 +252,38 @@ measure_encryption() {
     find "$name" -type f -printf "upload-file = %p\nurl = $bucket_url/%p\n" | time_requests s3 "$label, PutObject" "${s3_options[@]}"
     find "$name" -type f -printf "url = $bucket_url/%p\n" | time_requests s3 "$label, GetObject" -H 'Cache-Control: no-cache'
     rm -r "$name"
+}
+
+# Prints the CPU seconds that the nodes have used so far: all threads, and the sealing ones.
+get_node_cpu_seconds() {
+    jq '.nodes[].pid' cluster.json | xargs -I '{}' sh -c 'sed "s/^/process /" /proc/{}/stat; sed "s/^/thread /" /proc/{}/task/*/stat' 2>/dev/null |
+        awk -v tick_rate="$(getconf CLK_TCK)" '
+            $1 == "process" { total += $15 + $16 }
+            $1 == "thread" && $3 == "(sealing)" { sealing += $15 + $16 }
+            END { print total / tick_rate, sealing / tick_rate }' || true
+}
+
+# Creates the file `large`, and times the command in the arguments after the label.
+time_large_upload() {
+    head -c "${number}M" /dev/urandom >large
+    # Standbys may still be sealing the previous file, and put waits until a file has been unchanged for 2 s.
+    sync large && sleep 5
+    local TIMEFORMAT="$1: %2R s" start_seconds
+    start_seconds=$(get_node_cpu_seconds)
+    { time "${@:2}" >response 2>command.log; } 2>&1 || { tail command.log >&2 && exit 1; }
+    grep -ai '^server-timing' response || true
+    echo "$start_seconds $(get_node_cpu_seconds)" | awk '{ print "  CPU of all nodes: " $3 - $1 " s, of which sealing " $4 - $2 " s" }'
+}
+
+measure_large_upload() {
+    bucket_url=$(jq -r '.gateways[0].s3_url' cluster.json)/large
+    call_s3 -X PUT "$bucket_url"
+    call_s3 -X PUT --data first "$bucket_url/first"
+    time_large_upload HTTP curl -sSf -D - -o /dev/null -X POST -H "$authorization" -T large "$files_url?wait_ms=600000"
+    time_large_upload PutObject call_s3 -T large "$bucket_url/whole"
+    time_large_upload multipart env -u AWS_CA_BUNDLE AWS_EC2_METADATA_DISABLED=true rclone --config /dev/null \
+        copyto large "$(get_rclone_remote)large/parts" --s3-upload-cutoff 8M --s3-disable-checksum --ignore-checksum
+    time_large_upload put "$ZINVAULT" put large "${client_options[@]}"
 }
 
 measure_private() {

@@ -2,6 +2,7 @@
 
 pub mod append_log;
 mod atomic;
+mod background_sync;
 mod backup;
 mod bad_sector;
 mod directory;
@@ -18,6 +19,7 @@ pub use atomic::{
     list_abandoned_files, publish_new_file, remove_temporary_files, replace_file, replace_single_writer_file,
     resolve_output_path, stream_single_writer_file,
 };
+pub use background_sync::BackgroundSync;
 pub use backup::{restore_from_backup, write_backup};
 pub use bad_sector::{is_bad_sector, probe_device, read_skipping_bad_sectors};
 pub use directory::{create_directory, create_leaf_directory, find_mount_point, get_parent_directory, sync_directory};

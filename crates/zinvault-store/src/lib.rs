@@ -3,7 +3,6 @@
 //! Every call blocks, so asynchronous callers run it on a blocking thread. Each method that writes states whether
 //! its effect is durable or only visible when it returns.
 
-mod background_sync;
 pub mod chain;
 pub mod durable;
 mod error;

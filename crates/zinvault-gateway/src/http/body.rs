@@ -16,7 +16,7 @@ use super::encryption::encrypt_body;
 use super::index_filter::IndexFilter;
 use crate::admission::{Quota, Reservation};
 use crate::authorization::Grant;
-use crate::spool::SpoolWriter;
+use crate::spool::{Spool, SpoolWriter};
 use crate::uploads::{ReceivedBody, ReceivedUpload, run_blocking};
 
 /// A body up to this length stays in memory until it is spooled. A longer one goes to disk in parts of this length.
@@ -97,8 +97,7 @@ pub(super) async fn receive_upload(
         reader.capacity = 0;
     }
     let (mut digest, mut body) =
-        receive_body(services, &mut reader, &mut admission.spool_bytes, to_stored_size, SecretScanner::new(is_private))
-            .await?;
+        receive_body(services, &mut reader, &mut admission.spool_bytes, to_stored_size, is_private).await?;
     let plaintext = is_private.then_some(digest);
     if is_private {
         (digest, body) = Box::pin(encrypt_body(services, account_id, digest, body)).await?;
@@ -108,15 +107,16 @@ pub(super) async fn receive_upload(
 
 /// Reads `body` to its end and hashes it. `spool_bytes` grows with it, for a request without `Content-Length`.
 ///
-/// The bytes may be a private file's plaintext, so nothing here may send them or make them durable.
+/// With `is_private` the bytes are a plaintext, so nothing here may send them or make them durable.
 async fn receive_body(
     services: &Services,
     body: &mut PartReader<'_, '_>,
     spool_bytes: &mut Reservation,
     to_stored_size: fn(u64) -> u64,
-    mut scanner: SecretScanner,
+    is_private: bool,
 ) -> Result<(FileDigest, ReceivedBody), WireError> {
     let mut buffer = body.read_part().await?;
+    let mut scanner = SecretScanner::new(is_private);
     if body.is_finished {
         check_size(services, spool_bytes, to_stored_size(buffer.len() as u64))?;
         scanner.scan_bytes(&buffer);
@@ -124,7 +124,8 @@ async fn receive_body(
         return Ok((FileDigest::from_bytes(&buffer), ReceivedBody::Memory(buffer)));
     }
     let uploads = services.uploads.clone();
-    let mut writer = run_blocking(move || uploads.spool.create_writer().map(Box::new)).await?;
+    let create_writer = if is_private { Spool::create_plaintext_writer } else { Spool::create_writer };
+    let mut writer = run_blocking(move || create_writer(&uploads.spool).map(Box::new)).await?;
     let mut size = 0;
     while !buffer.is_empty() {
         size += buffer.len() as u64;

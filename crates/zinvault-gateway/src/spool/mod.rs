@@ -115,6 +115,13 @@ impl Spool {
 
     /// Starts the file of a large upload. Blocks the thread.
     pub fn create_writer(&self) -> io::Result<SpoolWriter> {
+        let mut writer = self.create_plaintext_writer()?;
+        writer.file.enable_background_sync();
+        Ok(writer)
+    }
+
+    /// Like [`Self::create_writer`], for a private file's plaintext, which is never synced.
+    pub fn create_plaintext_writer(&self) -> io::Result<SpoolWriter> {
         SpoolWriter::create(&self.directory)
     }
 }

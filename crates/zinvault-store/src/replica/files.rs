@@ -10,13 +10,13 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use zinvault_fs::BackgroundSync;
 use zinvault_fs::{DAMAGED_EXTENSION, parse_padded_number};
 use zinvault_ledger::ids::VolumeId;
 
 use super::ReplicaStoreConfig;
 use super::disks::{Disks, PackFile};
 use super::extent::PackNumber;
-use crate::background_sync::BackgroundSync;
 use crate::{IoContext, StoreError, StoreResult, durable};
 
 /// What all volumes of a store share.

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
+use zinvault_fs::BackgroundSync;
 use zinvault_ledger::deal::DealEntry;
 use zinvault_seal::content::{GROUP_CHUNK_COUNT, get_outboard_length};
 use zinvault_seal::{CHUNK_LENGTH, Chunk, Hash, merkle};
@@ -14,7 +15,6 @@ use super::log::{Durability, VolumeSlot};
 use super::version::{STRIPE_CHUNK_COUNT, StoredVersion, VersionDelta, check_first_chunk, ensure_argument};
 use super::volume::LogRecord;
 use crate::StoreResult;
-use crate::background_sync::BackgroundSync;
 
 /// Small appends are collected up to this length, so that a block of small files takes few system calls.
 const BUFFER_LENGTH: usize = 256 << 10;

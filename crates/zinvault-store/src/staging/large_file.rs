@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use tempfile::NamedTempFile;
+use zinvault_fs::BackgroundSync;
 use zinvault_fs::append_log::{Integrity, LogWriter};
 use zinvault_ledger::codec;
 use zinvault_ledger::deal::Deal;
@@ -18,7 +19,6 @@ use zinvault_seal::content::{ContentHasher, Subtree, get_outboard_length, verify
 
 use super::recovery::RecoveredDeals;
 use super::{ContentMismatch, Location, StagedFile, VerifiedSmallFile};
-use crate::background_sync::BackgroundSync;
 use crate::log_file::encode_record;
 use crate::replica::VerifiedContent;
 use crate::{IoContext, StoreError, StoreResult, durable};

@@ -19,7 +19,7 @@ use crate::http::encryption::append_ciphertext;
 use crate::http::index_filter::IndexFilter;
 use crate::http::privacy::check_privacy_headers;
 use crate::http::upload::get_content_type;
-use crate::spool::SpoolWriter;
+use crate::spool::{Spool, SpoolWriter};
 use crate::uploads::{ReceivedBundle, compute_flow_id, run_blocking};
 
 /// `Content-Length` may exceed the limit on the files' sizes by this much, which allows for the parts' headers.
@@ -97,11 +97,11 @@ pub(super) async fn receive_bundle(
     // The parser has a copy of each part of the body.
     let reader = PartReader::new(&services.buffer_quota, account_id, &mut chunks, 2 * BUFFER_LENGTH)?;
     let (mut reader, mut files, mut total_size) = (MultipartReader::new(reader, boundary), Vec::new(), 0);
-    let create_writer = || {
+    let create_writer = |create: fn(&Spool) -> std::io::Result<SpoolWriter>| {
         let uploads = uploads.clone();
-        run_blocking(move || uploads.spool.create_writer().map(Box::new))
+        run_blocking(move || create(&uploads.spool).map(Box::new))
     };
-    let mut writer = create_writer().await?;
+    let mut writer = create_writer(Spool::create_writer).await?;
     while let Some(head) = reader.read_head().await? {
         check_file_count(files.len() + 1)?;
         let (path, mut attributes, is_private) = request.describe_part(&head)?;
@@ -113,9 +113,9 @@ pub(super) async fn receive_bundle(
             if !is_private {
                 return receive_part(&mut reader, &head, request.grant, is_private, writer, reserve_size).await;
             }
+            let plaintext_writer = create_writer(Spool::create_plaintext_writer).await?;
             let (digest, plaintext_writer) =
-                receive_part(&mut reader, &head, request.grant, is_private, create_writer().await?, reserve_size)
-                    .await?;
+                receive_part(&mut reader, &head, request.grant, is_private, plaintext_writer, reserve_size).await?;
             attributes.set_plaintext(Some(&digest));
             let mut writer =
                 append_ciphertext(uploads.get_catalog(&account_id), digest, plaintext_writer, writer).await?;

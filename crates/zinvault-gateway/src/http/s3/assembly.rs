@@ -122,7 +122,7 @@ pub(super) async fn assemble_parts(
     }
     let flow_id = crate::uploads::compute_flow_id(&headers, format!("{}/", upload.description.bucket).as_bytes());
     let part_paths: Vec<_> = parts.iter().map(|(_, part)| part.path.clone()).collect();
-    let checksums = zinvault_client::run_blocking(move || verify_parts(&upload.description, &parts, &headers)).await?;
+    let verification = zinvault_client::run_blocking(move || verify_parts(&upload.description, &parts, &headers));
     let files = futures::stream::iter(part_paths).then(tokio::fs::File::open);
     let mut chunks = files
         .map_ok(|file| ReaderStream::with_capacity(file, READ_LENGTH))
@@ -130,6 +130,9 @@ pub(super) async fn assemble_parts(
         .map_err(to_disk_error)
         .fuse()
         .boxed();
-    let received = receive_upload(services, grant, flow_id, &mut chunks, Some(size), is_private).await;
+    // Each takes seconds for a gigabyte. The copy is only a temporary file until the caller submits it.
+    let (checksums, received) =
+        tokio::join!(verification, receive_upload(services, grant, flow_id, &mut chunks, Some(size), is_private));
+    let checksums = checksums?;
     Ok((received.map_err(to_s3_error)?, checksums))
 }

@@ -3,10 +3,11 @@
 use std::io;
 use std::sync::Arc;
 
+use zinvault_fs::BackgroundSync;
+
 use super::super::files::DataFile;
 use super::disk::build_disk_error;
 use super::{Disks, Location, PackKey};
-use crate::background_sync::BackgroundSync;
 use crate::{IoContext, StoreResult};
 
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -12,7 +12,7 @@ const MAX_UNSYNCED_BYTES: u64 = 32 << 20;
 
 /// Runs at most one `fdatasync` of one file at a time.
 #[derive(Debug, Default)]
-pub(crate) struct BackgroundSync {
+pub struct BackgroundSync {
     unsynced_bytes: u64,
     /// The offsets that each sync evicts from the page cache.
     eviction_range: Option<Range<u64>>,
@@ -35,7 +35,7 @@ impl BackgroundSync {
         if self.unsynced_bytes >= if is_idle { MIN_SYNC_BYTES } else { MAX_UNSYNCED_BYTES } {
             self.join_sync()?;
             let (file, eviction_range) = (file.try_clone()?, self.eviction_range.clone().unwrap_or_default());
-            let sync_file = move || zinvault_fs::sync_data(&file).map(|()| evict_pages(&file, eviction_range));
+            let sync_file = move || crate::sync_data(&file).map(|()| evict_pages(&file, eviction_range));
             self.thread = Some(std::thread::Builder::new().name("file-sync".to_owned()).spawn(sync_file)?);
             self.unsynced_bytes = 0;
         }
