@@ -27,6 +27,8 @@ pub struct Client {
     pub(crate) state: Arc<StateReader>,
     pub(crate) proofs: Arc<ProofCache>,
     pub(crate) lookup: Lookup,
+    /// For the uploads of migrations. It has its own queues and batches, so that no other look-up waits behind them.
+    pub(crate) bulk_lookup: Lookup,
     pub(crate) known_deals: KnownDeals,
     pub(crate) sender: Arc<Sender>,
     pub(crate) subscriber: Arc<Subscriber>,
@@ -73,7 +75,8 @@ impl Client {
                 data_directory,
                 state: state.clone(),
                 proofs,
-                lookup: Lookup::spawn(&light_client, state),
+                lookup: Lookup::spawn(&light_client, state.clone()),
+                bulk_lookup: Lookup::spawn(&light_client, state),
                 sender,
                 subscriber,
                 tracker,

@@ -79,6 +79,18 @@ async fn early_lookup_of_another_file_does_not_clear_a_stored_one() {
     assert_eq!(network.count_deals(), 1);
 }
 
+#[tokio::test]
+async fn lookup_of_a_filing_shares_no_batch_with_those_of_a_migration() {
+    let (network, filing) = (start_network(true).await, make_request(1));
+    let (client, file_id, account_id) = (network.start_client(), filing.digest.file_id, filing.account.id);
+    let start_bulk_lookup = |size| client.start_bulk_lookup(make_request(size).digest.file_id, account_id);
+    let mut bulk_lookups = Vec::from_iter((2..50).map(start_bulk_lookup));
+    let early_lookup = Some(client.start_lookup(file_id, account_id));
+    bulk_lookups.extend((50..100).map(start_bulk_lookup));
+    store_file(&client, &UploadRequest { early_lookup, ..filing }).await;
+    assert_eq!(*network.lookup_batches.lock()[&file_id], [file_id]);
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn sample_clears_a_new_file_but_a_third_of_liars_hides_no_stored_one() {
     const OPERATOR_COUNT: usize = 330;

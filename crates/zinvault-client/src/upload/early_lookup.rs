@@ -11,7 +11,7 @@ use zinvault_upload::ChainPosition;
 use super::UploadRequest;
 use crate::Client;
 use crate::known_deals::Absence;
-use crate::lookup::DealSearch;
+use crate::lookup::{DealSearch, Lookup};
 
 /// The operators' indexes are asked too if a near node's state takes longer.
 const STATE_HEDGE_DELAY: Duration = Duration::from_millis(150);
@@ -34,9 +34,23 @@ impl Client {
     /// Starts the look-up of an upload and its request for the order of volumes, which then run while the caller makes
     /// the content durable. From now on the client tracks the account's deals, so that most look-ups need no request.
     pub fn start_lookup(self: &Arc<Self>, file_id: FileId, account_id: AccountId) -> EarlyLookup {
+        self.spawn_lookup(file_id, account_id, false)
+    }
+
+    /// Like [`Self::start_lookup`], for a file of a migration. The look-ups of other files never wait behind it.
+    pub fn start_bulk_lookup(self: &Arc<Self>, file_id: FileId, account_id: AccountId) -> EarlyLookup {
+        self.spawn_lookup(file_id, account_id, true)
+    }
+
+    fn select_lookup(&self, is_bulk: bool) -> &Lookup {
+        if is_bulk { &self.bulk_lookup } else { &self.lookup }
+    }
+
+    fn spawn_lookup(self: &Arc<Self>, file_id: FileId, account_id: AccountId, is_bulk: bool) -> EarlyLookup {
         let client = self.clone();
         let task = tokio::spawn(async move {
-            tokio::join!(client.search_known_deals_first(file_id, account_id), client.sender.prepare_order()).0
+            let search = client.search_known_deals_first(client.select_lookup(is_bulk), file_id, account_id);
+            tokio::join!(search, client.sender.prepare_order()).0
         });
         EarlyLookup { key: (file_id, account_id), task: Arc::new(Mutex::new(Some(AbortOnDropHandle::new(task)))) }
     }
@@ -50,14 +64,15 @@ impl Client {
         {
             return result;
         }
-        self.search_duplicates(key.0, key.1).await
+        let lookup = self.select_lookup(self.is_migrating(request.account.id, request.flow_id));
+        self.search_duplicates(lookup, key.0, key.1).await
     }
 
-    async fn search_known_deals_first(&self, file_id: FileId, account_id: AccountId) -> SearchResult {
+    async fn search_known_deals_first(&self, lookup: &Lookup, file_id: FileId, account_id: AccountId) -> SearchResult {
         self.light_client.wait_for_status(|_| true).await;
         match self.check_known_deals(&file_id, account_id) {
             Absence::Proven(position) => return SearchResult { position, search: None },
-            Absence::NeedsLookup => return self.search_duplicates(file_id, account_id).await,
+            Absence::NeedsLookup => return self.search_duplicates(lookup, file_id, account_id).await,
             Absence::NeedsState => {}
         }
         let mut refresh = std::pin::pin!(async {
@@ -67,7 +82,7 @@ impl Client {
                 Absence::NeedsState | Absence::NeedsLookup => None,
             }
         });
-        let search = self.search_duplicates(file_id, account_id);
+        let search = self.search_duplicates(lookup, file_id, account_id);
         match tokio::time::timeout(STATE_HEDGE_DELAY, &mut refresh).await {
             Ok(Some(result)) => result,
             Ok(None) => search.await,
@@ -78,8 +93,8 @@ impl Client {
         }
     }
 
-    async fn search_duplicates(&self, file_id: FileId, account_id: AccountId) -> SearchResult {
+    async fn search_duplicates(&self, lookup: &Lookup, file_id: FileId, account_id: AccountId) -> SearchResult {
         let position = self.light_client.wait_for_status(|_| true).await.to_position();
-        SearchResult { position, search: Some(self.lookup.find_duplicates(file_id, account_id).await) }
+        SearchResult { position, search: Some(lookup.find_duplicates(file_id, account_id).await) }
     }
 }

@@ -8,6 +8,7 @@ mod full_size;
 mod operator;
 mod subscriptions;
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
@@ -15,6 +16,7 @@ use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use zinvault_client::{Client, Network};
 use zinvault_ledger::genesis::{Founder, FoundingFile, Genesis, GenesisAccount, Treasury};
+use zinvault_ledger::ids::FileId;
 use zinvault_ledger::operator::OperatorProfile;
 use zinvault_ledger::parameters::Parameters;
 
@@ -46,6 +48,8 @@ pub struct MockNetwork {
     pub lookup_count: AtomicUsize,
     /// Look-ups wait while it is locked for writing.
     pub lookup_gate: tokio::sync::RwLock<()>,
+    /// The files of the last look-up that has asked for each file.
+    pub lookup_batches: Mutex<HashMap<FileId, Arc<[FileId]>>>,
     pub early_uploads: early_uploads::EarlyUploads,
     pub push_counts: PushCounts,
     behaviors: Mutex<Vec<Behavior>>,
@@ -101,6 +105,7 @@ impl MockNetwork {
             behaviors: Mutex::new(vec![Behavior::Honest; operator_count]),
             lookup_count: AtomicUsize::new(0),
             lookup_gate: Default::default(),
+            lookup_batches: Default::default(),
             early_uploads: Default::default(),
             push_counts: PushCounts::default(),
             push_behaviors: Mutex::new(vec![None; operator_count]),

@@ -238,6 +238,8 @@ async fn get_chain_proof(operator: Operator, request: ChainProofRequest) -> Resu
 
 async fn look_up_files(operator: Operator, request: LookupRequest) -> Result<LookupResponse, WireError> {
     operator.network.lookup_count.fetch_add(1, Ordering::SeqCst);
+    let batch = Arc::<[FileId]>::from(&request.file_ids[..]);
+    operator.network.lookup_batches.lock().extend(batch.iter().map(|file_id| (*file_id, batch.clone())));
     drop(operator.network.lookup_gate.read().await);
     let indexed_height = operator.network.chain.lock().get_finalized_height();
     let list_volumes =
