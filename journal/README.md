@@ -6,6 +6,7 @@ Designs that lost lie beside their entries as patches.
 ## Uploads and reads
 
 - [A filing beside its own account's migration](decisions/upload-flows.md)
+- [A gateway that is short of CPU](decisions/gateway-cpu-overload.md)
 - [A gateway that knows its accounts' deals needs no look-up](decisions/known-deals.md)
 - [A migration beside the peak](decisions/migration-volumes.md)
 - [Admission control](decisions/admission-control.md)

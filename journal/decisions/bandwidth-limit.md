@@ -26,7 +26,7 @@ A standby's rate never slows a volume, so operators below a volume's target rate
 
 ## What stands in the way
 
-- With all seven nodes limited below the load, uploads queued for up to 28 s instead of being refused, and four volumes closed. The cause was not traced.
+- With all seven nodes limited below the load, uploads queued for up to 28 s instead of being refused, and four volumes closed. The gateway [needed a backlog of 64 uploads](gateway-cpu-overload.md#slow-holders) to refuse one.
 - Reads that other nodes recover for a client still count as repairs.
 - A client's own audit is an HTTP response, and waits like an upload's proof.
 - A limited holder's volume fills slowly and is avoided by senders, but is not closed.

@@ -205,7 +205,7 @@ pub struct GatewayLimits {
     pub max_pending_uploads: usize,
     /// Uploads that three holders have not acknowledged yet.
     pub max_unsent_uploads: usize,
-    /// The longest wait for its transfer that an upload is accepted with, once 64 or more wait.
+    /// The longest wait for its transfer that an upload is accepted with, once 64 or more wait, or 16 with 16 MiB.
     pub max_send_wait_ms: u64,
     /// Bytes of pending uploads in `data_dir`.
     pub max_spool_bytes: u64,

@@ -2,6 +2,7 @@
 
 mod bundle;
 mod charge;
+mod cpu_overload;
 mod flow_shares;
 mod listing;
 mod names;
@@ -30,6 +31,7 @@ use zinvault_ledger::ids::{AccountId, FileId};
 use bundle::BundleReceipts;
 pub(crate) use bundle::ReceivedBundle;
 use charge::{Charge, CountedDeals};
+use cpu_overload::{CpuGuard, CpuSlot};
 pub(crate) use listing::{Commitment, Listing, ListingReceiver, build_write};
 use names::{ListedNames, PendingName, PendingNames};
 pub(crate) use names::{NameId, build_concurrent_write_error, build_name_taken_error};
@@ -55,6 +57,7 @@ pub(crate) struct Admission {
     pending_slot: Reservation,
     unsent_slot: QueueSlot,
     filing: Option<PendingFiling>,
+    cpu_slot: Option<CpuSlot>,
     stage_timer: StageTimer,
     early_lookup: Option<EarlyLookup>,
     /// When the whole body had arrived. Unknown for the spool record of an earlier release.
@@ -95,6 +98,7 @@ pub(crate) struct Uploads {
     pub pending_names: PendingNames,
     pub read_cache: Arc<ReadCache>,
     pub metrics: UploadMetrics,
+    cpu_guard: Arc<CpuGuard>,
     listed_names: ListedNames,
     bundle_receipts: BundleReceipts,
     counted_deals: CountedDeals,
@@ -142,6 +146,7 @@ impl Uploads {
             pending_names: PendingNames::default(),
             read_cache: ReadCache::new(client.clone(), limits.max_cache_bytes),
             metrics: UploadMetrics::default(),
+            cpu_guard: Arc::default(),
             listed_names: ListedNames::new(),
             bundle_receipts: BundleReceipts::default(),
             counted_deals: CountedDeals::default(),
@@ -162,6 +167,7 @@ impl Uploads {
                     spool_bytes: uploads.spool_quota.force_reserve(account_id, record.digest.size),
                     pending_slot: uploads.pending_quota.force_reserve(account_id, 1),
                     filing: None,
+                    cpu_slot: None,
                     unsent_slot: uploads.send_queue.force_reserve(account_id),
                     stage_timer: StageTimer::start(),
                     early_lookup: None,
@@ -269,6 +275,7 @@ impl Uploads {
 
     /// Reserves room for an upload of `size` bytes, before any of them is read.
     pub fn admit_upload(&self, account_id: AccountId, flow_id: FlowId, size: u64) -> Result<Admission, WireError> {
+        self.cpu_guard.check_flow((account_id, flow_id))?;
         self.send_queue.record_finalized_height(self.client.get_finalized_height());
         let admit_filing = || self.send_queue.admit_filing((account_id, flow_id), self.client.estimate_sealing_wait());
         Ok(Admission {
@@ -276,6 +283,7 @@ impl Uploads {
             pending_slot: self.pending_quota.try_reserve(account_id, 1)?,
             spool_bytes: self.spool_quota.try_reserve(account_id, size)?,
             filing: (!self.client.is_migrating(account_id, flow_id)).then(admit_filing).transpose()?,
+            cpu_slot: Some(self.cpu_guard.add_upload((account_id, flow_id))),
             stage_timer: StageTimer::start(),
             early_lookup: None,
             accepted_at_ms: None,
@@ -310,7 +318,11 @@ impl Uploads {
             }
             Some(_) => true,
             None => {
-                admission.early_lookup = Some(self.client.start_lookup(digest.file_id, account.key.id));
+                let (file_id, account_id) = (digest.file_id, account.key.id);
+                admission.early_lookup = Some(match admission.unsent_slot.is_bulk_work(digest.size) {
+                    true => self.client.start_bulk_lookup(file_id, account_id),
+                    false => self.client.start_lookup(file_id, account_id),
+                });
                 account.check_balance(&self.client, &digest, listing.quote_price()?).await?
             }
         };
@@ -394,7 +406,7 @@ impl Uploads {
                 (upload, Some(request))
             }
         };
-        let Admission { pending_slot, spool_bytes, filing, .. } = admission;
+        let Admission { pending_slot, spool_bytes, filing, cpu_slot, .. } = admission;
         let _pending_name = (request.is_none() && listing.has_path()).then(|| upload.pending_names.subscribe());
         let task = UploadTask {
             upload: upload.clone(),
@@ -402,6 +414,7 @@ impl Uploads {
             request,
             is_cached,
             filing,
+            _cpu_slot: cpu_slot,
             listing,
             name,
             record,
@@ -509,6 +522,7 @@ struct UploadTask {
     request: Option<UploadRequest>,
     is_cached: bool,
     filing: Option<PendingFiling>,
+    _cpu_slot: Option<CpuSlot>,
     listing: Listing,
     name: Option<PendingName>,
     /// See [`Upload::pending_names`].

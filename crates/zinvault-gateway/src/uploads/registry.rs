@@ -55,7 +55,7 @@ impl Upload {
         mut stage_timer: StageTimer,
     ) -> Arc<Self> {
         stage_timer.finish_stage(Stage::Spool);
-        unsent_slot.iter_mut().for_each(QueueSlot::mark_spooled);
+        unsent_slot.iter_mut().for_each(|slot| slot.mark_spooled(size));
         Arc::new(Self {
             file_id,
             account_id,
