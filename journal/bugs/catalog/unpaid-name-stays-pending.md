@@ -15,3 +15,7 @@ Cost: one read of the account for each upload of stored bytes.
 That such an upload ends in neither a receipt nor 410 is open. A 410 without `name_id` would also reach the senders of the file's saved names.
 A reservation of the price in the gateway would not bind the account's other gateways and commands. Neither change was written.
 Expected failure: `accepted_upload_with_an_unpaid_name_ends_without_its_name_id`.
+
+A later attempt failed the name at the network's first refusal, whether or not its `name_id` was polled. That test still got `402`. It was undone without
+further work, since its only possible end is wrong too: the failure is kept under the `name_id`, so the request without one would get the saved file's receipt for a name that is lost.
+The `Location` of the `202` has the `name_id`, so a client that follows it does get `410`.

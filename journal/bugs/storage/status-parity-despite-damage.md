@@ -12,3 +12,6 @@ Found by a model tester, with three volumes of a group damaged at one offset.
 
 Damage outside those segments stays unknown until an audit or a repair reads it. To rule it out, each status would have to read the whole group, up to 18 GiB.
 `status_reports_no_parity_for_undecodable_bytes_outside_its_probe` is expected to fail.
+
+An attempt let the status read every segment of the file, and that test's status was then right. It was undone. The status route needs no token, so
+one short request for a file of 1 GiB would cost its holders 1 GiB instead of 4 MiB. And it still would not prove the parity: while a copy is readable, no shard is read.
