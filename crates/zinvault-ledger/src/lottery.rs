@@ -97,14 +97,13 @@ impl State {
 
     /// Returns the part of `volume` that its holders seal at this tip. It lacks the deals that yield tickets later.
     pub fn get_upload_target(&self, volume: &Volume) -> VolumePrefix {
-        if !self.rules().derives_challenge_from_ticket || self.height() == 0 {
+        let has_tip_deals = volume.appends.last().is_some_and(|append| append.height == self.height());
+        if !self.rules().derives_challenge_from_ticket || self.height() == 0 || !has_tip_deals {
             return volume.prefix;
         }
-        match &volume.appends[..] {
-            [.., previous, last] if last.height == self.height() => previous.prefix,
-            [last] if last.height == self.height() => volume.saved_prefix,
-            _ => volume.prefix,
-        }
+        // A block has several appends in one volume if it has a large file.
+        let earlier = volume.appends.iter().rfind(|append| append.height != self.height());
+        earlier.map_or(volume.saved_prefix, |append| append.prefix)
     }
 
     /// Computes the earliest timestamp of a child that `ticket` wins, when the tip's witness has `witness_rank`.

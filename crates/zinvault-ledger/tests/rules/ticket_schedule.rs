@@ -155,3 +155,17 @@ fn neither_the_deals_nor_the_timestamp_of_a_block_change_the_tickets_for_its_chi
     assert_eq!(Vec::from_iter(ranges.iter().map(|range| range.kind)), [TicketKind::Upload, TicketKind::Refresh]);
     assert_eq!(list_ranges(2_000, vec![third]), ranges);
 }
+
+#[test]
+fn upload_target_is_the_prefix_of_the_tickets_although_a_large_file_splits_the_deals_of_the_tip() {
+    let mut chain = TestChain::new(Parameters { seal_rounds: 1, ..Parameters::production() }, 7, 1);
+    let volume_id = chain.find_writable_volume().unwrap();
+    let [first, small, large] =
+        [3_000, 4_000, (4 << 20) + 1].map(|size| chain.build_upload(derive_account_id(0), volume_id, &vec![1; size]));
+    chain.produce_block(vec![first]);
+    chain.produce_block(vec![small, large]);
+    let volume = get_volume(&chain, volume_id);
+    assert_eq!(volume.appends.len(), 3);
+    let range = chain.state.list_ticket_ranges(&volume.holder_ids()[0]).swap_remove(0);
+    assert_eq!((range.kind, range.prefix), (TicketKind::Upload, chain.state.get_upload_target(volume)));
+}
