@@ -100,6 +100,9 @@ impl Candidate {
 pub(crate) struct Attester {
     rng: ChaCha20Rng,
     candidates: BTreeMap<ReplicaKey, Vec<Candidate>>,
+    /// The replicas with no candidate that the tip needs. Only a new tip or an input for the replica can change that,
+    /// so [`Self::advance`] skips them. A mass failure leaves one for each recent repair.
+    idle_candidates: BTreeMap<ReplicaKey, Vec<Candidate>>,
     append_checks: BTreeMap<ReplicaKey, AppendChecks>,
 }
 
@@ -148,11 +151,13 @@ impl Attester {
         Self {
             rng: ChaCha20Rng::from_seed(hash_value("attester-seed", &secret_seed).0),
             candidates: BTreeMap::new(),
+            idle_candidates: BTreeMap::new(),
             append_checks: BTreeMap::new(),
         }
     }
 
     pub fn handle_announcement(&mut self, context: &Context, key: ReplicaKey, version: ReplicaVersion) {
+        self.candidates.extend(self.idle_candidates.remove_entry(&key));
         let unpassed_count = self.candidates.get(&key).into_iter().flatten().filter(|it| !it.has_passed()).count();
         let is_plausible =
             version.sealed_chunk_count <= version.prefix.chunk_count && unpassed_count < MAX_UNPASSED_VERSIONS;
@@ -165,6 +170,7 @@ impl Attester {
     /// Also starts the checks of presealed appends.
     pub fn handle_tip(&mut self, context: &mut Context, changed_ids: &BTreeSet<VolumeId>) {
         let (view, own_id) = (context.view.clone(), context.operator_id);
+        self.candidates.append(&mut self.idle_candidates);
         let mut previous_checks =
             BTreeMap::from_iter(self.append_checks.extract_if(.., |key, _| changed_ids.contains(&key.0)));
         for volume in changed_ids.iter().filter_map(|volume_id| view.tip.state.get_volume(*volume_id)) {
@@ -216,6 +222,7 @@ impl Attester {
 
     pub fn handle_result(&mut self, context: &Context, check: &SpotCheck, result: Result<(), CheckFailure>) {
         let SpotCheck { volume_id, holder_id, version, .. } = *check;
+        self.candidates.extend(self.idle_candidates.remove_entry(&(volume_id, holder_id)));
         let mut candidates = self.candidates.get_mut(&(volume_id, holder_id)).into_iter().flatten();
         let Some(candidate) = candidates.find(|candidate| candidate.version == version) else { return };
         let Err(CheckFailure { cause, report }) = result else {
@@ -282,7 +289,11 @@ impl Attester {
                     _ => {}
                 }
             }
-            !candidates.is_empty()
+            let is_active = candidates.iter().any(is_needed);
+            if !is_active && !candidates.is_empty() {
+                self.idle_candidates.insert(key, std::mem::take(candidates));
+            }
+            is_active
         });
     }
 }
