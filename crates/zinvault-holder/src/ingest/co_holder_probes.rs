@@ -42,6 +42,8 @@ const LATE_NETWORK_DELAY_MS: u64 = 500;
 const COMMON_DELAY_DECAY_MS: u64 = 4_000;
 /// A silent sealer is reported this much later in a bulk volume or a distant spare, so that a short pause closes none.
 const UNURGENT_MARGIN_MS: u64 = 2_000;
+/// A pause of this process can make its requests time out if it is at least this long.
+const LONG_PAUSE_MS: u64 = 2_000;
 /// With fewer assignable operators, new volumes would get the slow one again.
 pub(super) const MIN_OPERATOR_COUNT: usize = REPLICA_COUNT + 3;
 
@@ -77,6 +79,8 @@ pub(super) struct CoHolderProbes {
     /// The last time at which an open volume had unsaved deals.
     last_activity_ms: Option<u64>,
     last_assessment_ms: u64,
+    /// The time of the last assessment that followed a pause of [`LONG_PAUSE_MS`].
+    long_pause_end_ms: u64,
 }
 
 impl CoHolderProbes {
@@ -104,6 +108,11 @@ impl CoHolderProbes {
     pub fn is_slow_disk(&self, sync_ms: u64) -> bool {
         let others = Vec::from_iter(self.peers.values().filter_map(|peer| peer.sync_ms));
         self.can_avoid_slow_holders && others.len() >= 2 && is_outlier(sync_ms, others)
+    }
+
+    /// Returns when the last pause of [`LONG_PAUSE_MS`] ended. The results of requests may precede the next assessment.
+    pub fn get_long_pause_end_ms(&self, context: &Context) -> u64 {
+        if self.measure_own_delay_ms(context) >= LONG_PAUSE_MS { context.now_ms } else { self.long_pause_end_ms }
     }
 
     pub fn handle_result(&mut self, context: &Context, operator_id: &OperatorId, result: ProbeResult) {
@@ -169,6 +178,12 @@ impl CoHolderProbes {
 
     fn get_next_assessment_ms(&self) -> u64 {
         self.last_assessment_ms.saturating_add(1).next_multiple_of(PROBE_INTERVAL_MS)
+    }
+
+    /// Measures by how much the time since the last assessment exceeds their interval. The holder has not run in that time.
+    fn measure_own_delay_ms(&self, context: &Context) -> u64 {
+        let gap_ms = context.now_ms.saturating_sub(self.last_assessment_ms);
+        if self.peers.is_empty() { 0 } else { gap_ms.saturating_sub(PROBE_INTERVAL_MS) }
     }
 
     /// Returns whether `peer` has been silent for `margin_ms` while this operator, enough of the others and the chain are not.
@@ -267,10 +282,12 @@ impl CoHolderProbes {
     }
 
     fn assess_peers(&mut self, context: &Context) {
+        self.long_pause_end_ms = self.get_long_pause_end_ms(context);
+        let overdue_ms = self.measure_own_delay_ms(context);
+        self.peers.values_mut().for_each(|peer| peer.skip_pause(context.now_ms, overdue_ms));
         let previous_ms = std::mem::replace(&mut self.last_assessment_ms, context.now_ms);
         let elapsed_ms = context.now_ms.saturating_sub(previous_ms).min(2 * PROBE_INTERVAL_MS);
         let pause_ms = context.now_ms.saturating_sub(previous_ms).saturating_sub(elapsed_ms);
-        self.peers.values_mut().for_each(|peer| peer.skip_pause(context.now_ms, pause_ms));
         let own_delay_ms = HolderCondition::measure(context).get_delay_ms();
         self.update_common_delay(context, elapsed_ms, pause_ms);
         let mut delays_ms = Vec::from_iter(self.peers.values().map(|peer| peer.compute_delay_ms(context)));

@@ -155,7 +155,8 @@ impl CoHolders {
         if context.view.pause_reason.is_some() {
             silence.start_ms = context.now_ms;
         }
-        silence.start_ms = silence.start_ms.max(self.probes.quorum.partition_end_ms);
+        let min_start_ms = self.probes.quorum.partition_end_ms.max(self.probes.get_long_pause_end_ms(context));
+        silence.start_ms = silence.start_ms.max(min_start_ms);
         if silence.failure_count >= MIN_FAILURE_COUNT
             && context.now_ms.saturating_sub(silence.start_ms) >= get_silence_timeout_ms(context, is_busy)
         {

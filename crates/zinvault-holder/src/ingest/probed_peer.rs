@@ -74,6 +74,8 @@ pub(super) struct ProbedPeer {
     /// The first probe after the last answered one.
     unanswered: Option<Instant>,
     pub last_answer_ms: u64,
+    /// That time plus this process's pauses since then.
+    gap_start_ms: u64,
     /// The least and the smoothed round trip. The first answer includes a dial, and is too long for both.
     round_trip_ms: Option<(u64, u64)>,
     /// How long the first answer may take.
@@ -142,14 +144,17 @@ impl ProbedPeer {
         ];
         self.sealing_wait_ms = condition.map_or(0, |it| it.sealing_wait_ms.into());
         self.answer_delay_ms = delays_ms.into_iter().max().unwrap_or(0);
-        (self.unanswered, self.last_answer_ms) = (self.running_probes.front().copied(), context.now_ms);
+        self.unanswered = self.running_probes.front().copied();
+        (self.last_answer_ms, self.gap_start_ms) = (context.now_ms, context.now_ms);
         (self.round_trip_ms, self.sync_ms) = (Some((least_ms, smoothed_ms)), condition.map(|it| it.sync_ms.into()));
     }
 
     /// Discounts a time in which this process did not run, which says nothing about the operator.
     pub fn skip_pause(&mut self, now_ms: u64, pause_ms: u64) {
         let start_times = self.unanswered.iter_mut().map(|it| &mut it.time_ms).chain(self.owed_records.values_mut());
-        start_times.for_each(|time_ms| *time_ms = time_ms.saturating_add(pause_ms).min(now_ms));
+        start_times
+            .chain([&mut self.gap_start_ms])
+            .for_each(|time_ms| *time_ms = time_ms.saturating_add(pause_ms).min(now_ms));
     }
 
     /// Takes the greatest of the signs of slowness, since one cause shows in several.
@@ -173,7 +178,7 @@ impl ProbedPeer {
         let Some((_, smoothed_ms)) = self.round_trip_ms else {
             return Some(sent_ms.saturating_add(self.dial_timeout_ms));
         };
-        let due_ms = sent_ms.saturating_add(smoothed_ms).max(self.last_answer_ms);
+        let due_ms = sent_ms.saturating_add(smoothed_ms).max(self.gap_start_ms);
         Some(due_ms.saturating_add(smoothed_ms / 2).saturating_add(SILENCE_MARGIN_MS))
     }
 

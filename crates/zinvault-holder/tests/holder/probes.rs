@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use zinvault_holder::ingest::{HolderCondition, IngestAction, IngestEvent, ProbeResult};
+use zinvault_holder::ingest::{HolderCondition, IngestAction, IngestEvent, OfferId, OfferRefusal, ProbeResult};
 use zinvault_holder::{Action, Event};
 use zinvault_ledger::Hash;
 use zinvault_ledger::batch::Batch;
@@ -38,6 +38,8 @@ struct ProbedVolume {
     makes_blocks: bool,
     /// The start times of the unanswered probes.
     probes: Vec<(OperatorId, u64)>,
+    /// The unanswered offers to `co_holder_id`.
+    offer_ids: Vec<OfferId>,
     /// Those that the holder has reported alone.
     reported_ids: BTreeSet<OperatorId>,
     /// Those whose reports need the other holders.
@@ -68,6 +70,7 @@ impl ProbedVolume {
             others: behavior,
             makes_blocks: true,
             probes: Vec::new(),
+            offer_ids: Vec::new(),
             failed_ids: BTreeSet::new(),
             seen_hashes: BTreeSet::new(),
             reported_ids: BTreeSet::new(),
@@ -81,36 +84,55 @@ impl ProbedVolume {
     /// The holder's records are noted and enter no block, so the volume stays open.
     fn run_for(&mut self, duration_ms: u64) {
         for step in 1..=duration_ms / STEP_MS {
-            let mut actions = self.entry.advance_time(STEP_MS);
-            let now_ms = self.entry.now_ms;
-            if self.makes_blocks && step % STEPS_PER_BLOCK == 0 {
-                self.viewed.run_block(Vec::new());
-                let unix_ms = self.viewed.chain.state.timestamp_ms();
-                self.entry.holder.handle_view(now_ms, unix_ms, self.viewed.build_view());
-            }
-            let get_behavior = |id: &OperatorId| if *id == self.co_holder_id { self.co_holder } else { self.others };
-            let is_answered =
-                |(id, start_ms): &mut (OperatorId, u64)| *start_ms + get_behavior(id).round_trip_ms <= now_ms;
-            let answers = self.probes.extract_if(.., is_answered).map(|(operator_id, _)| {
-                let Behavior { sync_ms, queue_delay_ms, lag_block_count, .. } = get_behavior(&operator_id);
-                let tip_height = self.viewed.chain.state.height().saturating_sub(lag_block_count);
-                let result = ProbeResult::Answered(Some(HolderCondition {
-                    tip_height,
-                    sync_ms,
-                    queue_delay_ms,
-                    sealing_wait_ms: 0,
-                }));
-                Event::Ingest(IngestEvent::HolderProbed { operator_id, result })
-            });
-            actions.extend(self.entry.give_events(answers));
+            let actions = self.entry.advance_time(STEP_MS);
             self.record_actions(&actions);
+            self.deliver_inputs(self.makes_blocks && step % STEPS_PER_BLOCK == 0);
         }
+    }
+
+    /// Runs the holder `run_count` times, each after `pause_ms` in which its process gets no CPU.
+    fn run_with_pauses(&mut self, run_count: usize, pause_ms: u64) {
+        for _ in 0..run_count {
+            self.entry.now_ms += pause_ms;
+            self.deliver_inputs(true);
+        }
+    }
+
+    /// Gives the holder the answers to its probes that are due, and optionally a new block.
+    fn deliver_inputs(&mut self, makes_block: bool) {
+        let now_ms = self.entry.now_ms;
+        if makes_block {
+            self.viewed.run_block(Vec::new());
+            let unix_ms = self.viewed.chain.state.timestamp_ms();
+            self.entry.holder.handle_view(now_ms, unix_ms, self.viewed.build_view());
+        }
+        let get_behavior = |id: &OperatorId| if *id == self.co_holder_id { self.co_holder } else { self.others };
+        let is_answered = |(id, start_ms): &mut (OperatorId, u64)| *start_ms + get_behavior(id).round_trip_ms <= now_ms;
+        let answers = self.probes.extract_if(.., is_answered).map(|(operator_id, _)| {
+            let Behavior { sync_ms, queue_delay_ms, lag_block_count, .. } = get_behavior(&operator_id);
+            let tip_height = self.viewed.chain.state.height().saturating_sub(lag_block_count);
+            let result = ProbeResult::Answered(Some(HolderCondition {
+                tip_height,
+                sync_ms,
+                queue_delay_ms,
+                sealing_wait_ms: 0,
+            }));
+            Event::Ingest(IngestEvent::HolderProbed { operator_id, result })
+        });
+        let actions = self.entry.give_events(answers);
+        self.record_actions(&actions);
     }
 
     fn record_actions(&mut self, actions: &[Action]) {
         for action in actions {
-            if let Action::Ingest(IngestAction::ProbeHolder { operator_id, .. }) = action {
-                self.probes.push((*operator_id, self.entry.now_ms));
+            match action {
+                Action::Ingest(IngestAction::ProbeHolder { operator_id, .. }) => {
+                    self.probes.push((*operator_id, self.entry.now_ms));
+                }
+                Action::Ingest(IngestAction::SendOffer { requests, .. }) => {
+                    self.offer_ids.extend(requests.iter().filter(|(_, it)| it.id == self.co_holder_id).map(|it| it.0));
+                }
+                _ => {}
             }
         }
         for batch in list_batches(actions) {
@@ -265,6 +287,51 @@ fn nobody_is_reported_during_a_partition_or_after_a_pause_of_the_own_process() {
     fixture.co_holder = Behavior::default();
     fixture.run_for(2_000);
     fixture.assert_unaffected();
+}
+
+#[test]
+fn short_pauses_of_the_own_process_do_not_count_as_silence_and_do_not_prevent_a_report() {
+    let mut fixture = ProbedVolume::start(10, Behavior { round_trip_ms: 200, ..Behavior::default() });
+    fixture.co_holder = FROZEN;
+    // Without pauses, the report leaves within this time.
+    fixture.run_with_pauses(4, 250);
+    assert_eq!(fixture.failed_ids, [].into());
+    fixture.run_with_pauses(4, 250);
+    assert_eq!(fixture.failed_ids, [fixture.co_holder_id].into());
+}
+
+#[test]
+fn offers_that_time_out_in_a_pause_of_the_own_process_cause_no_report() {
+    let mut fixture = ProbedVolume::start(10, Behavior::default());
+    for upload_id in 0..3 {
+        let deal = fixture.viewed.chain.build_deal(derive_account_id(0), &[upload_id as u8]);
+        let (deal, volume_id) = (fixture.viewed.chain.sign_deal(deal), fixture.volume_id);
+        let upload = IngestEvent::UploadReceived { upload_id, deal, volume_id, is_streamed: true };
+        let actions = fixture.entry.give_events([Event::Ingest(upload)]);
+        fixture.record_actions(&actions);
+    }
+    assert_eq!(fixture.offer_ids.len(), 3);
+    fixture.entry.now_ms += 8_000;
+    let result = Err(OfferRefusal { is_busy: false, reason: "timeout".into() });
+    let timeouts =
+        fixture.offer_ids.drain(..).map(|offer_id| IngestEvent::OfferAnswered { offer_id, result: result.clone() });
+    let actions = fixture.entry.give_events(timeouts.map(Event::Ingest));
+    fixture.record_actions(&actions);
+    fixture.run_for(2_000);
+    assert_eq!((fixture.reported_ids, fixture.failed_ids), ([].into(), [].into()));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a healthy co-holder is reported")]
+fn co_holder_that_gets_no_cpu_for_a_second_is_not_reported() {
+    let normal = Behavior { round_trip_ms: 200, ..Behavior::default() };
+    let mut fixture = ProbedVolume::start(10, normal);
+    fixture.co_holder = FROZEN;
+    fixture.run_for(1_000);
+    fixture.co_holder = normal;
+    fixture.run_for(2_000);
+    assert_eq!(fixture.find_refusal(), None);
+    assert!(fixture.failed_ids.is_empty(), "known issue: a healthy co-holder is reported");
 }
 
 #[test]
