@@ -83,7 +83,8 @@ impl Transition<'_> {
             let is_assignable = self.state.get_operator(&operator_id).is_some_and(|it| it.is_assignable());
             if !is_assignable || is_over && digests.is_none() {
                 group.replacement_count += 1;
-                if group.replacement_count > MAX_SIGNER_REPLACEMENTS || !self.draw_signer(group, index, candidates) {
+                let idle = self.list_idle_signers(candidates);
+                if group.replacement_count > MAX_SIGNER_REPLACEMENTS || !self.draw_signer(group, index, &idle) {
                     return false;
                 }
             }
@@ -109,7 +110,8 @@ impl Transition<'_> {
         let hash = hash_value("parity-group", &(first_sequence, &members));
         let signers = vec![ShardSigner::default(); self.count_new_shards(candidates) * REPLICA_COUNT];
         let mut group = FormingGroup { hash, first_sequence, members, signers, deadline_ms: 0, replacement_count: 0 };
-        if !(0..group.signers.len()).all(|index| self.draw_signer(&mut group, index, candidates)) {
+        let idle = self.list_idle_signers(candidates);
+        if !(0..group.signers.len()).all(|index| self.draw_signer(&mut group, index, &idle)) {
             return false;
         }
         for member in &group.members {
@@ -122,10 +124,16 @@ impl Transition<'_> {
         true
     }
 
-    /// Draws the signer at `index` among those that sign no group, and restarts the deadline.
-    fn draw_signer(&mut self, group: &mut FormingGroup, index: usize, candidates: &[Candidate]) -> bool {
-        let signers = self.state.forming_groups().iter().chain([&*group]).flat_map(|group| &group.signers);
-        let mut excluded_ids = BTreeSet::from_iter(signers.map(|signer| signer.operator_id));
+    /// Lists the `candidates` that sign none of the state's forming groups.
+    fn list_idle_signers<'a>(&self, candidates: &'a [Candidate]) -> Vec<&'a Candidate> {
+        let signers = self.state.forming_groups().iter().flat_map(|group| &group.signers);
+        let busy_ids = BTreeSet::from_iter(signers.map(|signer| signer.operator_id));
+        candidates.iter().filter(|candidate| !busy_ids.contains(&candidate.id)).collect()
+    }
+
+    /// Draws the signer at `index` among those of `idle` that do not sign `group`, and restarts the deadline.
+    fn draw_signer(&mut self, group: &mut FormingGroup, index: usize, idle: &[&Candidate]) -> bool {
+        let mut excluded_ids = BTreeSet::from_iter(group.signers.iter().map(|signer| signer.operator_id));
         let volumes = group.members.iter().filter_map(|member| self.state.get_volume(member.volume_id));
         let triples = Vec::from_iter(volumes.map(Volume::get_sorted_holder_ids));
         for triple in triples.iter().filter(|triple| count_equal(&triples, triple) >= MIN_SHARD_COUNT) {
@@ -136,7 +144,7 @@ impl Transition<'_> {
         }
         let shard_size = compute_shard_size(&group.members);
         let is_eligible = |it: &&Candidate| it.free_bytes >= shard_size && !excluded_ids.contains(&it.id);
-        let mut choices = Vec::from_iter(candidates.iter().filter(is_eligible));
+        let mut choices = Vec::from_iter(idle.iter().copied().filter(is_eligible));
         prefer_candidates(&mut choices, 1, |candidate| !candidate.is_unreliable);
         let mut band = choices.clone();
         let reference = restrict_to_band(&mut band);
