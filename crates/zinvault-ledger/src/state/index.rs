@@ -1,6 +1,6 @@
 //! Look-up structures that are functions of the state, and therefore neither hashed nor stored.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{self, Unbounded};
 
 use imbl::{OrdMap, OrdSet};
@@ -77,8 +77,11 @@ pub(crate) struct VolumeIndex {
 impl VolumeIndex {
     /// Replaces the entries of `old` by those of `new`, two versions of one volume.
     pub(crate) fn update(&mut self, old: Option<&Volume>, new: Option<&Volume>, parameters: &Parameters) {
-        let change = [old, new];
-        update_set(&mut self.assigned, change, |volume| AssignedCopy::list_for(volume, parameters));
+        update_set(&mut self.assigned, [old, new], |volume| AssignedCopy::list_for(volume, parameters));
+        self.update_all_but_assigned([old, new], parameters);
+    }
+
+    fn update_all_but_assigned(&mut self, change @ [old, new]: [Option<&Volume>; 2], parameters: &Parameters) {
         update_set(&mut self.unsealed, change, |volume| {
             list_replica_keys(volume, |replica| volume.needs_sealing_by(&replica.operator_id))
         });
@@ -151,6 +154,26 @@ impl VolumeIndex {
         });
         update_set(&mut self.min_removal_times, change, |volume| volume.min_removal_ms.zip(Some(volume.id)));
         update_set(&mut self.expiries, change, |volume| volume.find_removal_ms(parameters).zip(Some(volume.id)));
+    }
+}
+
+/// Builds the index of many volumes. `assigned` is its largest part, and is built last, on several threads.
+#[derive(Default)]
+pub(super) struct IndexBuilder {
+    index: VolumeIndex,
+    assigned: BTreeMap<OperatorId, Vec<AssignedCopy>>,
+}
+
+impl IndexBuilder {
+    pub(super) fn add_volume(&mut self, volume: &Volume, parameters: &Parameters) {
+        self.index.update_all_but_assigned([None, Some(volume)], parameters);
+        for (operator_id, copy) in AssignedCopy::list_for(volume, parameters) {
+            self.assigned.entry(operator_id).or_default().push(copy);
+        }
+    }
+
+    pub(super) fn build_index(self) -> VolumeIndex {
+        VolumeIndex { assigned: ReplicaSet::from_lists(self.assigned), ..self.index }
     }
 }
 

@@ -1,10 +1,16 @@
 //! A set of copies that can be listed by operator. It stores each operator's id once.
 
+use std::collections::BTreeMap;
+
 use imbl::{OrdMap, OrdSet};
 
 use crate::ids::{OperatorId, REPLICA_COUNT, VolumeId};
+use crate::parallel::map_in_parallel;
 use crate::parameters::Parameters;
 use crate::volume::Volume;
+
+/// A thread that builds the sets of several operators gets about this many copies at a time.
+const COPY_BATCH_LENGTH: usize = 16_384;
 
 /// The writes that the volume index makes to its sets.
 pub(super) trait KeySet<K> {
@@ -47,6 +53,22 @@ impl<T: Ord + Copy> ReplicaSet<T> {
     /// Lists the operators that have a copy, in ascending order.
     pub(super) fn list_operator_ids(&self) -> impl Iterator<Item = OperatorId> {
         self.0.keys().copied()
+    }
+}
+
+impl<T: Ord + Copy + Send + Sync> ReplicaSet<T> {
+    /// Builds the set from each operator's copies. No list may be empty.
+    pub(super) fn from_lists(lists: BTreeMap<OperatorId, Vec<T>>) -> Self {
+        let copy_count = lists.values().map(Vec::len).sum::<usize>().max(1);
+        let batch_length = lists.len() * COPY_BATCH_LENGTH / copy_count + 1;
+        // Ascending insertions leave each leaf of the B-tree half full. The second pass fills it.
+        let build_set = |(operator_id, copies): &(OperatorId, Vec<T>)| {
+            let interleaved = copies.iter().step_by(2).chain(copies.iter().skip(1).step_by(2));
+            (*operator_id, OrdSet::<T>::from_iter(interleaved.copied()))
+        };
+        let mut sets = OrdMap::default();
+        map_in_parallel(lists.into_iter(), batch_length, build_set, |(id, set)| drop(sets.insert(*id, set.clone())));
+        Self(sets)
     }
 }
 
@@ -100,5 +122,21 @@ impl AssignedCopy {
             };
             (replica.operator_id, copy)
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn set_from_lists_equals_the_result_of_single_insertions() {
+        for (operator_count, max_length) in [(0, 0), (3, 2), (40, COPY_BATCH_LENGTH as u32 / 4)] {
+            let build_list = |index: u8| (0..=max_length / (u32::from(index) % 3 + 1)).collect::<Vec<_>>();
+            let lists = BTreeMap::from_iter((0..operator_count).map(|it| (OperatorId([it; 32]), build_list(it))));
+            let mut expected = ReplicaSet::default();
+            lists.iter().for_each(|(id, copies)| copies.iter().for_each(|copy| expected.insert_key((*id, *copy))));
+            assert!(ReplicaSet::from_lists(lists).0 == expected.0);
+        }
     }
 }

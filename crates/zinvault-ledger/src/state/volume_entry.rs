@@ -7,6 +7,7 @@ use std::io::{self, Read, Write};
 use std::sync::OnceLock;
 
 use super::State;
+use super::index::IndexBuilder;
 use super::merkle_map::MerkleMap;
 use crate::ids::{OperatorId, REPLICA_COUNT, VolumeId};
 use crate::layout::Layout;
@@ -182,10 +183,11 @@ impl State {
 
     /// Rebuilds the index, which depends on the parameters.
     pub(crate) fn rebuild_index(&mut self) {
-        let (index, parameters) = (&mut self.index, &self.globals.parameters);
-        *index = Default::default();
-        let add_volume = |volume: &Cow<'_, Volume>| index.update(None, Some(volume), parameters);
+        self.index = Default::default();
+        let mut builder = IndexBuilder::default();
+        let add_volume = |volume: &Cow<'_, Volume>| builder.add_volume(volume, &self.globals.parameters);
         map_in_parallel(self.volumes.values(), VOLUME_BATCH_LENGTH, |entry| entry.peek_volume(), add_volume);
+        self.index = builder.build_index();
     }
 
     /// Packs the decoded volumes among those whose turn it is at the tip's height. The cached hashes stay.
