@@ -159,9 +159,11 @@ async fn port_in_use_and_foreign_network_are_refused() {
 
 #[tokio::test]
 async fn message_takes_one_link_delay_and_first_request_two_beside_a_bulk_transfer() {
-    const DELAY_MS: u128 = 400;
+    // A stall of the machine that is as long as this would count as a further link delay. Forty fit in `TIMEOUT`.
+    const DELAY_MS: u128 = 750;
     let directory = tempfile::tempdir().unwrap();
-    let [client, server] = start_linked_pair(DELAY_MS as u64, directory.path()).await;
+    let [client, server] =
+        start_linked_pair_with_time_unit(DELAY_MS as u64, directory.path(), Duration::from_secs(10)).await;
     let measure_delays = async {
         let started_at = Instant::now();
         client.network.send(server.key, vec![7]);
