@@ -1,5 +1,7 @@
 //! The choice among prompt tickets, and what a late ticket may win.
 
+use std::ops::Range;
+
 use zinvault_ledger::lottery::TicketDraw;
 use zinvault_ledger::parameters::Parameters;
 use zinvault_ledger::records::OperatorAction;
@@ -90,33 +92,47 @@ fn assert_signs_after(probe: &mut Probe, wait_ms: u64, expected: &BuiltBlock) {
     assert_eq!(take_witnessed_hashes(probe), [expected.block.compute_hash()], "not signed after {wait_ms} ms");
 }
 
+/// Delivers a candidate whose score is in `scores`, in units of the mean best one, to its first witness. The first voter
+/// has reported `first_delay_ms`, and all others 20 ms.
+fn deliver_candidate_after_reports(first_delay_ms: u32, scores: Range<u64>) -> (Probe, BuiltBlock) {
+    let genesis_chain = start_chain();
+    let reports = Vec::from_iter((0..OPERATOR_COUNT).map(|index| {
+        let link_delay_ms = if index == 0 { first_delay_ms } else { 20 };
+        genesis_chain.sign_operator_action(derive_operator_id(index), OperatorAction::ReportLinkDelay { link_delay_ms })
+    }));
+    let try_producers = |pair_index: usize| {
+        let mut chain = genesis_chain.clone();
+        let [parent_id, child_id] = [pair_index / OPERATOR_COUNT, pair_index % OPERATOR_COUNT].map(derive_operator_id);
+        let parent = chain.produce_block_from(chain.draw_ticket(parent_id, None)?, reports.clone());
+        let template = chain.draw_ticket(child_id, chain.witness_tip(0))?;
+        let score = chain.state.evaluate_ticket(&child_id, &template.ticket)?.score / TicketDraw::MEAN_BEST_SCORE;
+        scores.contains(&score).then(|| (chain.build_block(template, Vec::new()), parent, chain))
+    };
+    let (child, parent, chain) = (0..OPERATOR_COUNT.pow(2)).find_map(try_producers).unwrap();
+    let mut probe = start_witness(&chain, 2, 0);
+    probe.advance_to(child.block.header().timestamp_ms);
+    reports.iter().for_each(|report| drop(probe.deliver_message(&Message::Batch(report.to_shared()))));
+    probe.deliver_block(&chain, &parent, 0);
+    probe.take_actions();
+    probe.deliver_message(&build_candidate_message(&child));
+    (probe, child)
+}
+
 #[test]
 fn witness_waits_a_round_trip_of_the_distant_voters_only_before_it_signs_a_high_score() {
-    for (last_delay_ms, scores, expected_wait_ms) in [(100, 2..3, 200), (100, 0..1, 0), (30, 2..3, 0)] {
-        let genesis_chain = start_chain();
-        let reports = Vec::from_iter((0..OPERATOR_COUNT).map(|index| {
-            let link_delay_ms = if index == 0 { last_delay_ms } else { 20 };
-            genesis_chain
-                .sign_operator_action(derive_operator_id(index), OperatorAction::ReportLinkDelay { link_delay_ms })
-        }));
-        let try_producers = |pair_index: usize| {
-            let mut chain = genesis_chain.clone();
-            let [parent_id, child_id] =
-                [pair_index / OPERATOR_COUNT, pair_index % OPERATOR_COUNT].map(derive_operator_id);
-            let parent = chain.produce_block_from(chain.draw_ticket(parent_id, None)?, reports.clone());
-            let template = chain.draw_ticket(child_id, chain.witness_tip(0))?;
-            let score = chain.state.evaluate_ticket(&child_id, &template.ticket)?.score / TicketDraw::MEAN_BEST_SCORE;
-            scores.contains(&score).then(|| (chain.build_block(template, Vec::new()), parent, chain))
-        };
-        let (child, parent, chain) = (0..OPERATOR_COUNT.pow(2)).find_map(try_producers).unwrap();
-        let mut probe = start_witness(&chain, 2, 0);
-        probe.advance_to(child.block.header().timestamp_ms);
-        reports.iter().for_each(|report| drop(probe.deliver_message(&Message::Batch(report.to_shared()))));
-        probe.deliver_block(&chain, &parent, 0);
-        probe.take_actions();
-        probe.deliver_message(&build_candidate_message(&child));
+    for (first_delay_ms, scores, expected_wait_ms) in [(100, 2..3, 200), (100, 0..1, 0), (30, 2..3, 0)] {
+        let (mut probe, child) = deliver_candidate_after_reports(first_delay_ms, scores);
         assert_signs_after(&mut probe, expected_wait_ms, &child);
     }
+}
+
+/// The first voter delivers the candidate at the time of its timestamp, which refutes its report.
+#[test]
+#[should_panic(expected = "known issue: a false delay report of one voter delays a block")]
+fn witness_does_not_wait_for_a_near_voter_that_reports_a_long_delay() {
+    let (mut probe, child) = deliver_candidate_after_reports(100, 2..3);
+    let is_signed = take_witnessed_hashes(&mut probe) == [child.block.compute_hash()];
+    assert!(is_signed, "known issue: a false delay report of one voter delays a block");
 }
 
 #[test]
