@@ -11,7 +11,7 @@ use crate::backend::Backend;
 /// The most unrequested blocks that one witness can have pending at one height. A new one displaces the oldest.
 const MAX_PENDING_PER_WITNESS: usize = 2;
 /// The most blocks of one witness and height that are taken without being asked for.
-const MAX_UNREQUESTED_PER_WITNESS: usize = 4;
+pub(super) const MAX_UNREQUESTED_PER_WITNESS: usize = 4;
 
 impl<B: Backend> Engine<B> {
     /// Collects the pending blocks that satisfy `is_named`, with their pending ancestors and the parents of all those.

@@ -10,6 +10,7 @@ use zinvault_ledger::block::Block;
 use zinvault_ledger::certificate::{BlockRef, Certificate};
 
 use super::Engine;
+use super::admission::MAX_UNREQUESTED_PER_WITNESS;
 use super::pull::take_batches;
 use crate::action::{Action, PeerId};
 use crate::backend::Backend;
@@ -186,7 +187,9 @@ impl<B: Backend> Engine<B> {
 
     /// Forwards the pending block `key` once as a candidate and once with a witness. Returns whether it did the latter.
     ///
-    /// With fast blocks, a candidate is forwarded only if no better one has been.
+    /// With fast blocks, a candidate is forwarded only if no better one has been. The children that one witness has
+    /// signed are counted in their parent, because they displace each other as pending blocks and then arrive as new.
+    /// See `journal/bugs/consensus/displaced-blocks-circulate.md`.
     pub(super) fn flood_pending_block(&mut self, key: &BlockRef) -> bool {
         let is_relay = self.is_mesh_relay();
         let Some(pending) = self.pending_blocks.get_mut(key).filter(|it| is_relay && it.is_ready_to_flood()) else {
@@ -201,6 +204,13 @@ impl<B: Backend> Engine<B> {
                 return false;
             }
             parent.best_flooded_order = Some(pending.ticket_order);
+        }
+        if let Some((parent, witness)) = self.chain.tree.get_mut(&pending.parent()).zip(pending.witness) {
+            let flood_count = parent.flood_counts.entry(witness.rank).or_default();
+            if *flood_count == MAX_UNREQUESTED_PER_WITNESS {
+                return false;
+            }
+            *flood_count += 1;
         }
         let (block, witness, source, batches) =
             (pending.block.clone(), pending.witness, pending.source, pending.list_batches());

@@ -78,6 +78,8 @@ pub(crate) struct TreeNode {
     pub first_prompt_candidate_ms: Option<u64>,
     /// The best candidate child that this node has forwarded over the mesh.
     pub best_flooded_order: Option<TicketOrder>,
+    /// For each witness rank, how often this node has forwarded a witnessed child over the mesh.
+    pub flood_counts: BTreeMap<u16, usize>,
     /// The block's own ticket. It is the default in the first root.
     pub ticket_order: TicketOrder,
     /// The lottery's durations on this node. See [`super::Engine::compute_route_pace`].
@@ -105,6 +107,7 @@ impl TreeNode {
             first_candidate_ms: None,
             first_prompt_candidate_ms: None,
             best_flooded_order: None,
+            flood_counts: BTreeMap::new(),
             prompt_window_ms: 0,
             absent_ranks: AbsentRanks::default(),
             ticket_order: TicketOrder::default(),

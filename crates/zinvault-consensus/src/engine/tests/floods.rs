@@ -1,4 +1,4 @@
-//! Floods share one verification, which must not let one sender harm another.
+//! Floods share one verification, which must not let one sender harm another. Nothing circulates in the mesh.
 
 use std::sync::Arc;
 
@@ -7,8 +7,9 @@ use zinvault_ledger::certificate::{VoteKind, compute_vote_digest};
 use zinvault_ledger::crypto::Signature;
 use zinvault_ledger::test_utils::{derive_account_id, derive_operator_keyring};
 
-use super::probe::{Probe, get_block_ref};
-use super::{OPERATOR_COUNT, derive_peer_id, start_chain};
+use super::probe::{Probe, build_delayed_block, get_block_ref, witness_block};
+use super::{CONFIRMATION_DEPTH, OPERATOR_COUNT, derive_peer_id, start_chain};
+use crate::engine::admission::MAX_UNREQUESTED_PER_WITNESS;
 use crate::finality::VoteBatch;
 use crate::{Action, Delivery, Flood, MeshMessage, Message, PeerId};
 
@@ -68,4 +69,29 @@ fn forged_votes_do_not_displace_the_real_ones_of_the_same_voters() {
     let status = probe.engine.finality.get_status();
     assert!(status.prevote_weight >= status.quorum_weight, "{status:?}");
     assert!(status.prevote_weight < status.total_weight * 6 / 7, "votes beyond the quorum were verified: {status:?}");
+}
+
+#[test]
+fn blocks_of_an_equivocating_witness_that_displace_each_other_above_the_cap_do_not_circulate() {
+    let mut chain = start_chain();
+    let mut probe = Probe::start(&chain, vec![derive_operator_keyring(0)]);
+    for _ in 0..CONFIRMATION_DEPTH {
+        let built = chain.produce_block(Vec::new());
+        probe.deliver_block(&chain, &built, 0);
+    }
+    let siblings = [0, 1, 2].map(|delay_ms| build_delayed_block(&chain, delay_ms));
+    probe.advance_to(siblings[2].block.header().timestamp_ms);
+    let join = Message::Mesh(MeshMessage::Join { nonce: 0 });
+    probe.engine.handle_message(probe.now_ms, derive_peer_id(1), Delivery::Direct, &join);
+    probe.take_actions();
+
+    let mut flood_count = 0;
+    for built in siblings.iter().cycle().take(30) {
+        let witness = witness_block(&chain, built, 0);
+        probe.deliver_message(&Message::Block { block: Arc::new(built.block.clone()), witness });
+        probe.engine.handle_timeout(probe.now_ms);
+        let is_flood = |action: &&Action| matches!(action, Action::Relay { message: Message::Block { .. }, .. });
+        flood_count += probe.take_actions().iter().filter(is_flood).count();
+    }
+    assert_eq!(flood_count, MAX_UNREQUESTED_PER_WITNESS);
 }
