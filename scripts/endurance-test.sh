@@ -26,6 +26,8 @@ for ((minute = 1; minute <= minute_count; minute++)); do
     until ((EPOCHSECONDS >= start_s + 60 * minute)); do sleep 0.5; done
     echo "$(measure_memory nodes) $(measure_memory gateways)"
 done >"$directory/memory.txt"
+url=$(jq -r '.nodes[0].url' "$cluster_path")
+gossiped_batch_count=$(curl -sSf "$url/metrics" | awk '/^zinvault_gossiped_batches_total/ { print $2 }')
 exit_code=0
 wait "$bench_pid" || exit_code=$?
 
@@ -33,7 +35,8 @@ echo "minute p50_s p99_s max_s block_interval_s node_median_mib node_max_mib gat
 jq -rs 'last | (.phases // [.]) | to_entries[]
     | [.key + 1, (.value | .receipt_p50_s, .receipt_p99_s, .receipt_max_s, .block_interval_mean_s)] | join(" ")' \
     "$directory/report.json" | paste -d ' ' - "$directory/memory.txt"
-jq -cs 'last | with_entries(select(.key | test(
-    "^(uploads|receipts|refused|violations|receipt_.*|last_uploads_p99_s|reorged_height_fraction|node_.*cores.*)$")))' \
-    "$directory/report.json"
+jq -cs --argjson gossiped_batches "${gossiped_batch_count:-null}" 'last | {
+    uploads, receipts, refused, violations, receipt_p50_s, receipt_p99_s, receipt_max_s, last_uploads_p99_s,
+    reorged_height_fraction, node_mean_cpu_cores, node_mean_sent_mbit_s, batches_per_second, $gossiped_batches
+}' "$directory/report.json"
 exit "$exit_code"

@@ -16,7 +16,7 @@ use super::inputs::{InputQueues, Turn};
 use super::sender::{MessageSender, can_overtake_writes, get_topic};
 use crate::NodeContext;
 use crate::chain_handle::LocalInput;
-use crate::metrics::Histogram;
+use crate::metrics::{Counter, Histogram};
 
 /// How often in a time unit the engine learns of changes among the responsive peers.
 const PEER_POLLS_PER_INTERVAL: u32 = 20;
@@ -34,6 +34,7 @@ pub(super) struct Driver {
     verdicts: Vec<(GossipValidation, net::Verdict)>,
     input_seconds: Histogram,
     queue_seconds: Histogram,
+    gossiped_batch_count: Counter,
 }
 
 impl Driver {
@@ -57,6 +58,7 @@ impl Driver {
             input_seconds: metrics
                 .register_histogram("engine_input_seconds", "Engine time for the inputs that were ready"),
             queue_seconds: metrics.register_histogram("engine_queue_seconds", "Wait of those inputs for the engine"),
+            gossiped_batch_count: metrics.register_counter("gossiped_batches", "Batches that gossip has delivered"),
         }
     }
 
@@ -164,6 +166,7 @@ impl Driver {
                 (_, validation) => self.verdicts.extend(validation.zip(Some(net::Verdict::Reject))),
             }
         }
+        self.gossiped_batch_count.inc_by(batches.len() as u64);
         let verdicts = self.engine.handle_gossiped_batches(self.clock.read_ms(), &batches);
         self.verdicts.extend(validations.into_iter().zip(verdicts.iter().map(convert_verdict)));
     }
