@@ -73,6 +73,7 @@ Designs that lost lie beside their entries as patches.
 - [What a voter needs after losing its disk](decisions/signing-mark.md)
 - [When a node is synced, and what it stores](decisions/catch-up.md)
 - [When uploads stop](decisions/idle-pace.md)
+- [What a migration adds to every node's consensus work](decisions/migration-cpu.md)
 - [Who keeps old headers](decisions/old-headers.md)
 
 [Bugs of this area](bugs/consensus) have one file each, with symptom, cause and fix.

@@ -31,5 +31,7 @@ Two runs of 100 real operators with ten frozen had a p99 of 37 and 34 s. They sh
 ## What stands in the way
 
 - **Why a sixth of those heights took the prompt window is unknown.** The lottery explains 5%, and neither 30 real nodes nor the simulator showed more. A witness with an outdated vote step would look the same.
+  A later look excluded the cap of k blocks: in that run, the median node had finalized the sixth block below at least 0.4 s before it got the parent of any height. With 600 simulated operators on those links at the peak,
+  7 of 136 heights took over 0.4 s, and all seven had no prompt ticket. They now take 0.6 to 0.9 s, and the mean is 0.28 s. A sixth would follow if only 60% of the weight played its tickets in time (calculated), but the run's samples have no scores.
 - The gain needs a mesh that is much faster than the links. A hundred voters have a step of about 0.3 s, and 30 of about 0.6 s.
 - A frozen holder still costs its report and a second transfer over direct links.

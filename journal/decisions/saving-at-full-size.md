@@ -29,7 +29,7 @@ Each row is one run. The first two are on different hosts, and many changes lie 
 - **At the peak, the slowest 1% are now large files**, of 3.3 MB on average, and lose their time in the transfer and the attestation. Their wait for `Saved` fell from 4.1 to 1.3 s.
 - **Half of the typical wait for `Saved`** is the way of its last record into a block: 0.4 to 0.5 s, or three blocks.
 - **Beside the migration the hosts run out of CPU,** with 0.9 threads of each node waiting for one. Sealing grew by 78 cores, which is the work itself. But the consensus and peer threads grew by 147, on every node, whether it seals or not.
-  The slowest uploads waited 5 s for a record to enter a block, from nodes whose hosts lost little time. So what each further volume adds for every node is not yet small. A guess is that batches grow with the active volumes; they were not counted.
+  The slowest uploads waited 5 s for a record to enter a block, from nodes whose hosts lost little time. So what each further volume adds for every node is not yet small. A guess is that batches grow with the active volumes; they were [counted later](migration-cpu.md).
 - **Reports of healthy sealers** rose from 7 before the second load to about 140 with it. Each can close a volume.
 
 ## Tables

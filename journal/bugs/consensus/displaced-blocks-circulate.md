@@ -6,3 +6,4 @@
 - **Fix.** The parent counts the floods of each witness rank, up to the four blocks that a node takes from one witness unasked. An honest witness signs one child of a parent, so nothing else changes. That seed now takes 27 s.
 - **Test.** `blocks_of_an_equivocating_witness_that_displace_each_other_above_the_cap_do_not_circulate`.
 - **What the sweeps miss.** No property limits the traffic, so such a bug shows only in a seed's running time.
+- **Not fixed.** Under version 4 every candidate is flooded, so over 32 producers with candidates on one parent could displace each other in the same way, until the parent has a child or their timestamps are 15 s old. This was found by reading, and not reproduced.
