@@ -141,7 +141,7 @@ block of `Saved` outcomes under a snapshot. For 40,000 small volumes and a billi
 The [figures](#further-measurements) show no cost of age while nothing fails. A node has 370 to 380 MiB there after the repair has begun, against 80 in the young network, and that difference is not explained.
 The repair of tiny volumes is limited by the ledger's 250 assignments a second and not by sealing. All 90 survivors apply, fetch and attest that on one machine, which had 27 of its 32 cores busy before, so receipts took 13 to 14 s at the median.
 Whether a node with its own cores is slowed is not shown. The attester's pass over all recent repairs at each event was a fifth of the asynchronous threads' time in a small network, and is the first thing to fix.
-One node once logged that its ticket made no valid block, because the ticket's file had no paid deal on record. The cause was not found.
+One node once logged that its ticket made no valid block, because the ticket's file had no paid deal on record. That was probably [a large file](../bugs/consensus/split-block-spoils-ticket.md).
 
 The index was in the page cache. Small volumes hide the bytes of audits and of loading logs. The sphere was not run.
 

@@ -55,6 +55,22 @@ Only a volume with saved files stays in the state.
 | The restart of the probes first followed final blocks, so with 30% frozen it cost a further conflict wait | It follows certificates. The simulated p99 of 40 operators fell from 68 to 45 s, together with other changes to the pace |
 | On 1,000 nodes whose hosts lost 23% of their time, pauses closed spare volumes too | Bulk volumes and distant spares wait 2 s longer |
 
+## The reporter's own delays
+
+On 1,000 nodes whose hosts were short of CPU, holders sent [about 140 reports](saving-at-full-size.md) of healthy sealers in a minute. A reading of the code found three ways in which a holder blamed another for its own delay.
+Unit tests reproduce the first and the last. Their share of those reports is not known.
+
+| way | change |
+| --- | --- |
+| Up to 250 ms between two assessments counted as silence, although they are due every 125 ms | At most 125 ms counts. A holder that runs on time reports as early as before |
+| A pause moved the time of the unanswered probe, but not that of the last answer, from which a silence also counts | It moves both |
+| Three offers that timed out during the holder's own pause made it report alone | A pause of 2 s restarts that timeout |
+
+Discounting all the time by which an assessment was overdue failed: assessments lie on a grid, so a holder that ran every 250 ms could count almost nothing, and did not report a frozen co-holder in the test.
+
+The opposite case remains. A co-holder that gets no CPU for half a second looks frozen to both others, and nothing tells them apart before it returns.
+`co_holder_that_gets_no_cpu_for_a_second_is_not_reported` is expected to fail.
+
 ## A coalition
 
 The reports give no new power: one holder could always close a volume by a report, and release its deals by withholding an attestation. A report keeps its charge.
