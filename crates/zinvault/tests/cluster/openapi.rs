@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use reqwest::blocking::RequestBuilder;
+use reqwest::blocking::{RequestBuilder, Response};
 use rustix::process::Signal;
 use serde_json::Value;
 use zinvault_client::config::{GatewayConfig, SiteConfig, write_toml_file};
@@ -47,7 +47,11 @@ impl Checker {
     #[track_caller]
     fn check_request(&mut self, request: RequestBuilder, expected_status: u16) -> Value {
         let method = request.try_clone().unwrap().build().unwrap().method().as_str().to_lowercase();
-        let response = request.send().unwrap();
+        self.check_response(&method, request.send().unwrap(), expected_status)
+    }
+
+    #[track_caller]
+    fn check_response(&mut self, method: &str, response: Response, expected_status: u16) -> Value {
         assert_eq!(response.status(), expected_status, "{:?}", response.text());
         let mut segments: Vec<_> = response.url().path().split('/').collect();
         if let [_, _, "files" | "bundles", file_id, ..] = &mut segments[..] {
@@ -58,7 +62,7 @@ impl Checker {
         if segments[2] == "sites" {
             segments.splice(3.., ["{name}", "{path}"]);
         }
-        let pointer = self.locate_response(&segments.join("/"), &method, response.status().as_str());
+        let pointer = self.locate_response(&segments.join("/"), method, response.status().as_str());
         let description = self.document.pointer(&pointer).unwrap();
         self.seen_responses.insert(pointer.clone());
         for name in description["headers"].as_object().into_iter().flat_map(|headers| headers.keys()) {
@@ -105,9 +109,12 @@ fn gateway_responds_as_its_openapi_document_says() {
     let build_read = |suffix: &str| devnet.build_get(&format!("{file_path}{suffix}"));
     let build_post = |path: &str, body: &str| devnet.http.post(format!("{url}{path}")).body(body.to_owned());
 
-    checker.check_request(devnet.build_upload(token, b"content"), 202);
-    checker.check_request(build_read("/receipt"), 202);
-    assert_eq!(checker.check_request(build_read("/status"), 200)["state"], "pending");
+    // Compiling a schema takes about as long as a block, so the checks follow all requests about a pending upload.
+    let requests = [devnet.build_upload(token, b"content"), build_read("/receipt"), build_read("/status")];
+    let [upload, pending_receipt, pending_status] = requests.map(|request| request.send().unwrap());
+    checker.check_response("post", upload, 202);
+    checker.check_response("get", pending_receipt, 202);
+    assert_eq!(checker.check_response("get", pending_status, 200)["state"], "pending");
     let receipt = checker.check_request(build_post("/v1/files?wait_ms=90000", "content").bearer_auth(token), 201);
     let compact_receipt = checker.check_request(build_read("/receipt?form=compact"), 200);
     let private_upload = build_post("/v1/files?wait_ms=90000&encrypt=true", "sealed").bearer_auth(token);
