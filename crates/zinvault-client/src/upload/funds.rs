@@ -32,6 +32,12 @@ pub(super) fn check_account_key(account: &AccountKey, entry: &Account) -> Result
 }
 
 impl Client {
+    /// Fails if a final state shows that `account` cannot sign or pay for a file of `size` bytes. The network is asked
+    /// only if the estimated balance is short.
+    pub async fn check_funds(&self, account: &AccountKey, size: u64) -> Result<(), WireError> {
+        self.check_price(account, self.network().compute_price(size)).await
+    }
+
     /// Like [`Client::check_price`], without relying on the estimate, which misses other processes' payments.
     pub async fn check_price_now(&self, account: &AccountKey, price: Credits) -> Result<(), WireError> {
         self.sender.balance_estimates.0.lock().insert((account.id, account.keyring.public_key()), 0);
@@ -51,8 +57,7 @@ impl Client {
         }
     }
 
-    /// Fails if a final state shows that `account` cannot sign or pay `price`. The network is asked only if the
-    /// estimated balance is short.
+    /// Like [`Client::check_funds`], for a payment of `price`.
     pub async fn check_price(&self, account: &AccountKey, price: Credits) -> Result<(), WireError> {
         Box::pin(self.prefetch_balance(account)).await;
         let key = (account.id, account.keyring.public_key());
