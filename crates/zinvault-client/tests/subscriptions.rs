@@ -43,6 +43,9 @@ async fn receipts_need_no_holder_and_each_voter_set_comes_once_from_a_node() {
     {
         let network = start_network(rotates_keys, time_unit_ms, PushBehavior::Honest).await;
         network.set_behavior(0..OPERATOR_COUNT, holders);
+        if holders == Behavior::LacksDeals {
+            network.pace_blocks_by_subscriptions();
+        }
         let (client, first_height) = (network.start_client(), network.chain.lock().get_tip().height);
         for index in 0..6 {
             store_files(&network, &client, index..index + 1).await;
@@ -97,6 +100,7 @@ async fn uploads_end_with_one_charge_whatever_all_subscribed_nodes_do() {
 async fn one_honest_node_of_three_delivers_every_receipt() {
     let network = MockNetwork::start_operators(3, false, 10_000).await;
     network.set_behavior(0..3, Behavior::LacksDeals);
+    network.pace_blocks_by_subscriptions();
     for (index, behavior) in
         [PushBehavior::WrongDealProofs, PushBehavior::OmitsDeals, PushBehavior::Honest].into_iter().enumerate()
     {

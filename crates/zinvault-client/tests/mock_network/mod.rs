@@ -10,7 +10,7 @@ mod subscriptions;
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
@@ -45,6 +45,8 @@ pub struct MockNetwork {
     pub has_read_route: AtomicBool,
     /// No block is added while it is set.
     pub is_paused: AtomicBool,
+    /// Blocks are added only up to this height, which an honest operator raises to the one that a subscription awaits.
+    max_height: AtomicU64,
     pub lookup_count: AtomicUsize,
     /// Look-ups wait while it is locked for writing.
     pub lookup_gate: tokio::sync::RwLock<()>,
@@ -102,6 +104,7 @@ impl MockNetwork {
             sent_file_bytes: AtomicUsize::new(0),
             has_read_route: AtomicBool::new(false),
             is_paused: AtomicBool::new(false),
+            max_height: AtomicU64::new(u64::MAX),
             behaviors: Mutex::new(vec![Behavior::Honest; operator_count]),
             lookup_count: AtomicUsize::new(0),
             lookup_gate: Default::default(),
@@ -127,7 +130,8 @@ impl MockNetwork {
             if self.genesis.accounts.is_empty() { BLOCK_INTERVAL_MS } else { FULL_SIZE_BLOCK_INTERVAL_MS };
         loop {
             tokio::time::sleep(std::time::Duration::from_millis(interval_ms)).await;
-            if !self.is_paused.load(Ordering::SeqCst) {
+            let tip_height = self.chain.lock().get_tip().height;
+            if !self.is_paused.load(Ordering::SeqCst) && tip_height < self.max_height.load(Ordering::SeqCst) {
                 self.chain.lock().add_block();
             }
             self.block_signal.notify_waiters();
@@ -136,6 +140,12 @@ impl MockNetwork {
 
     pub fn set_behavior(&self, operator_indices: impl IntoIterator<Item = usize>, behavior: Behavior) {
         operator_indices.into_iter().for_each(|index| self.behaviors.lock()[index] = behavior);
+    }
+
+    /// Adds each further block only once a client has subscribed to its receipts at an honest operator. A subscription
+    /// does not get the receipts of earlier blocks, so a client that is late would otherwise need a holder.
+    pub fn pace_blocks_by_subscriptions(&self) {
+        self.max_height.store(0, Ordering::SeqCst);
     }
 
     pub fn set_push_behavior(&self, operator_indices: impl IntoIterator<Item = usize>, behavior: PushBehavior) {

@@ -64,6 +64,9 @@ async fn get_next_events(operator: Operator, request: NextEventsRequest) -> Resu
 
 async fn get_receipts(operator: Operator, request: ReceiptsRequest) -> Result<ReceiptsResponse, WireError> {
     let (network, known) = (&operator.0, request.known_position);
+    if network.push_behaviors.lock()[operator.1] == Some(PushBehavior::Honest) {
+        network.max_height.fetch_max(known.certified_height + 1, Ordering::SeqCst);
+    }
     let (behavior, chain) = (wait_for_height(&operator, known.certified_height + 1).await?, network.chain.lock());
     let (certified_height, finalized_height) = (chain.get_tip().height, chain.get_finalized_height());
     let (mut position, depth) =
