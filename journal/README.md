@@ -8,6 +8,7 @@ Designs that lost lie beside their entries as patches.
 - [A filing beside its own account's migration](decisions/upload-flows.md)
 - [A gateway that is short of CPU](decisions/gateway-cpu-overload.md)
 - [A gateway that knows its accounts' deals needs no look-up](decisions/known-deals.md)
+- [A node's memory after a burst](decisions/memory-after-a-burst.md)
 - [A migration beside the peak](decisions/migration-volumes.md)
 - [Admission control](decisions/admission-control.md)
 - [An overload by many accounts](decisions/gateway-overload.md)

@@ -33,6 +33,9 @@ Bundles [take under 10 s](#further-measurements) while the sealers have CPU to s
 
 So the second round is the first thing to remove. Next, the balance could be read during the body's transfer. Two thirds of the bytes are in files over 4 MiB, which go to bulk volumes.
 
+Seven operators with one sealing round took 2,000 filings and 20 bundles a minute, which is 8.5 times their share of the peak. 15 bundles had a p50 of 7.7 s and at most 9.3 s, of which the names took 3.2 s; the filings' p99 was 3.5 s.
+At 6,000 filings, other programs saturated the machine and left the sealers 1.25 cores. Nine bundles then took up to 30 s. Each is one run.
+
 ## Failures on the way
 
 - `multer` reads ahead without a bound while its input is ready. The gateway gives it one piece only when it has asked for more.

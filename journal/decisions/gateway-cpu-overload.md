@@ -20,18 +20,31 @@ An overload starts at 400 ms, which a burst that the gateway finishes in a few s
 
 ## Results
 
-Five operators with one sealing round, links of 0 to 50 ms, 200 accounts with a Zipf distribution, files of 8 KB, and no retries. The gateway shared one core with a busy loop, on a saturated machine, so its CPU differed between runs. One run each.
+Five operators with one sealing round, links of 0 to 50 ms, 200 accounts with a Zipf distribution, files of 8 KB, and no retries. The gateway shared one core with busy loops, on a busy machine, so its CPU and thus its capacity differed between runs. Each row is one run of 20 to 30 s, and the p99 before it was about 1.5 s.
+The runs at 60,000 alternated, and used this command:
 
-| offered a minute | | the gateway's cores | p50, p99 in the overload | p99 after it |
-| --- | --- | --- | --- | --- |
-| 40,000 | before | 0.24 | 26, 35 s | 9.2 s |
-| 40,000 | now | 0.25 | 1.7, 2.3 s | 1.3 s |
-| 80,000 | before | 0.31 | 44, 54 s | all were refused |
-| 80,000 | now | 0.11 | 14, 29 s | 4.2 s |
+```sh
+scripts/gateway-overload-test.sh 16 4 --operators 5 --profile production --set seal_rounds=1 --clients 200 --link-delay-ms 50 --client-delay-ms 50 -- \
+    --phases 1000:6,60000:20,1000:10 --mean-size 8000 --read-ratio 0 --timeout-intervals 10 --connections 4000
+```
+
+| offered a minute | | the gateway's cores | refused | p50, p99 in the overload | p99 after it |
+| --- | --- | --- | --- | --- | --- |
+| 40,000 | before | 0.24 | 29% | 26, 35 s | 9.2 s |
+| 40,000 | now | 0.25 | 22% | 1.7, 2.3 s | 1.3 s |
+| 60,000 | before | 0.45; 0.32; 0.44 | 39%; 0; 0 | 22, 37; 2.3, 4.4; 5.3, 9.7 s | 9.5; 1.5; 6.2 s |
+| 60,000 | now | 0.33; 0.30; 0.34 | 31%; 0; 18% | 2.1, 4.4; 1.3, 2.0; 1.4, 2.2 s | 1.3 s each |
+| 20,000 | before | 0.14 | 45% | 26, 43 s | 3.1 s |
+| 20,000 | now | 0.09 | 80% | 13, 33 s | 2.6 s |
+| 80,000 | before | 0.31 | 64% | 44, 54 s | all were refused |
+| 80,000 | now | 0.11 | 93% | 14, 29 s | 4.2 s |
 
 ## What stands in the way
 
-- A refusal costs CPU too. In the last row the refusals probably took most of what the gateway had, since the generator ignores `Retry-After`.
+- A refusal costs CPU too. In the runs with a tenth of a core, refusals probably took most of it, since the generator keeps its rate.
+- Near the capacity it refuses uploads that would have been saved late: 18% in the third pair, for a p99 of 2.2 instead of 9.7 s.
+- The generator's light accounts send up to 2.5 files a second there, and so can have four pending. They had 8%, none and 3% refused, by this limit or by that for the sealers.
+- A client that invents a flow for each request is limited only by its account's slots.
 - Each of many light flows may keep four uploads pending, whatever the delay.
 
 ## Slow holders

@@ -44,6 +44,15 @@ The slowest holder needs 13 s to seal it, and about 16 s of all its cores with t
 Entry holders reached 390 to 630 MiB, probably because the emulated delay buffers 64 MiB for each of eight connections. The others stayed under 170 MiB.
 On four cores of a saturated machine, with one round, 250 MB took 10.4 s by HTTP, 10.5 s by S3 and 14.1 s by `put`, which sent its first byte after more than 2.3 s (once each).
 
+## The spool, and the four interfaces
+
+The spool was synced only after its last byte. With a sync in the background, 1 GiB was accepted after 2.7, 2.6 and 4.2 s instead of 4.4, 4.0 and 4.3 s (alternately, on a busy machine's disk, with the nodes stopped).
+On a saturated machine, three such pairs showed no gain. A private file's plaintext is still never synced. A multipart upload's parts are now verified while they are joined, which was not timed by itself.
+
+`scripts/measure-client.sh large-upload 256 --operators 5 --profile production --link-delay-ms 200 --client-delay-ms 200` took 15.1 s by HTTP, 15.3 s by `PutObject`, 18.0 s in parts and 19.9 s by `put`, once each.
+The nodes got about 4.5 cores of a busy machine, and used 65 to 69 s of CPU for each file, of which 79% were sealing. So even with all stages overlapped, a holder reaches 79% of its sealing rate, and 70% leaves 1.9 s of 1 GiB's 18.7 s for the spool and the blocks (calculated).
+For 20 MiB, `put` took 5.8 to 8.2 s against 4.5 s by HTTP. It sends its first byte after 1.3 to 1.8 s, which go into its start and the reads of the chain and the catalog.
+
 ## What stands in the way
 
 - A chunk's key depends on the file's id, so nothing is sealed until the gateway has hashed the last byte.
