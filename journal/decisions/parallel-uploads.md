@@ -50,7 +50,7 @@ The spool was synced only after its last byte. With a sync in the background, 1 
 On a saturated machine, three such pairs showed no gain. A private file's plaintext is still never synced. A multipart upload's parts are now verified while they are joined, which was not timed by itself.
 
 `scripts/measure-client.sh large-upload 256 --operators 5 --profile production --link-delay-ms 200 --client-delay-ms 200` took 15.1 s by HTTP, 15.3 s by `PutObject`, 18.0 s in parts and 19.9 s by `put`, once each.
-The nodes got about 4.5 cores of a busy machine, and used 65 to 69 s of CPU for each file, of which 79% were sealing. So even with all stages overlapped, a holder reaches 79% of its sealing rate, and 70% leaves 1.9 s of 1 GiB's 18.7 s for the spool and the blocks (calculated).
+The nodes got about 4.5 cores of a busy machine, and used 65 to 69 s of CPU for each file, of which 79% were sealing. So even with all stages overlapped, a holder reaches 79% of its sealing rate, and 70% leaves 2.1 s of 1 GiB's 18.7 s for the spool and the blocks (calculated).
 For 20 MiB, `put` took 5.8 to 8.2 s against 4.5 s by HTTP. It sends its first byte after 1.3 to 1.8 s, which go into its start and the reads of the chain and the catalog.
 
 ## What stands in the way
