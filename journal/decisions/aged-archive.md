@@ -151,6 +151,39 @@ That run was stopped at 30 of 100 million entries. With 2.5 million in 1,000 vol
 **Memory.** A node of version 5 has 808 MiB, of which the state is 660. Generated volumes share their times and escrows, so real ones compress worse. A compression dictionary was therefore not tried: it would mostly gain on generated data.
 The 320 bytes of each `Saved` path and the 300 of the trie for each volume are what is left to remove.
 
+## A second pass
+
+Three changes were measured together, in one run of each side on a quiet machine of 32 cores without IFMA. The state roots of `aged` are equal.
+
+| Change | Figure | Before | After |
+| --- | --- | --- | --- |
+| The index of assigned copies is built in bulk, on four threads | Loading 400,000 volumes, twice | 3.1 s | 2.6 to 2.7 s |
+| | First HTTP response after SIGKILL, twice | 4.5, 4.6 s | 4.3, 4.3 s |
+| | First look-up | 5.5, 6.5 s | 6.2, 6.3 s: **no gain** |
+| Its B-trees get every other key first, which fills the leaves that ascending keys leave half empty | The state; the node | 669; 819 MiB | 646; 787 MiB |
+| A new parity group lists its possible signers once | Slowest block of 140 ms, with 60; 120 failed operators | 28.0; 24.4 ms | 28.0; 20.2 ms: within the noise |
+| The attester skips replicas with no needed version until the next tip | p50; p99 while 12,300 volumes are repaired | 25.3; 34.3 s | 15.8; 22.7 s |
+
+**Blocks.** The misses of 51 to 73 ms were mostly the busy machine's: the unchanged code meets 30 ms on a quiet one. Blocks of 250 ms were not run there. On the busy machine, the slowest blocks were the first of a tick
+late in the repair, when groups form again. The draws of their signers were the guess, but changing them took only 69 ms of CPU to 63.
+
+**Restart.** The snapshot takes 2.7 s, the replay of 63 full blocks and the rest of the start 1.6 s, and the sampling of the voters over links of 200 ms 0.9 to 1.9 s. One thread decodes the snapshot, because its volumes have no lengths.
+The sampling needs the voters from the state, so it cannot overlap the load. 5 s needs a local snapshot format.
+
+**The repair.** The attester's gain is not proven: earlier runs without the change had 18.3 and 21.5 s, and the slower run above lost 6% of its time to other tenants, against 1%. The async threads fell only from 5.6 to 5.4 cores.
+The machine is the limit. Its 100 nodes use 27 cores, of which 9.4 apply blocks, 9.0 exchange messages and 3.0 seal, while 1.1 threads of each node wait for a core and blocks take 1.2 s. Apart from sealing, no function has over 2.3% of the samples.
+Every node applies all 250 repairs a second, which `aged` puts at 0.08 core, and this machine has 0.3 core for each node. The simulator, whose nodes have their own cores, also has a p99 of 27 s over a whole mass failure, and that was not traced. So more cores may not suffice.
+
+## Larger archives
+
+`mass-failure --nodes 60 --operators 60 --blocks 30 --uploads-per-minute 200 --max-delay-ms 200 --sealing-percent 72 --archive-volumes 80000 --sealing-mb-s 90 --link-mbit-s 10000` repaired all in 895 s and lost no file, in one run of 19 minutes.
+Runs with each operator's share of 120,000 and 200,000 volumes were stopped after 23 minutes. Sealing is 824 s of that time, so 400,000 volumes take as long at a declared 450 MB/s (calculated).
+
+The ledger assigns at most 250 replacements a second. The loss of a tenth at 400,000 volumes took 159,000 in `aged`, or 637 s. So above about 530,000 volumes no sealing rate repairs a tenth in 15 minutes, and 3,000,000 take 80 minutes (calculated).
+The archive's limit counts only the sealing rates.
+
+A further run of `full_store` with 50 million files, on 16 busy cores, gave no figure within four minutes. The time for a new node's index is still only calculated.
+
 ## Further measurements
 
 A generated ledger of 600 operators with 400,000 volumes in parity groups. The real node holds no copies. The restarts had a quiet machine of 32 cores. All else ran on four cores of an
