@@ -154,6 +154,7 @@ Designs that lost lie beside their entries as patches.
 - [Load tests and the baseline](decisions/load-tests.md)
 - [Recovery from a partition](decisions/partition-recovery.md)
 - [Streams, gossip settings and link faults](decisions/network.md)
+- [Seed sweeps of version 5](decisions/version-5-sweeps.md)
 - [The bandwidth limit](decisions/bandwidth-limit.md)
 - [The collapse of 600 operators](decisions/peak-collapse.md)
 - [The load generator, and networks on several hosts](decisions/load-generator.md)
