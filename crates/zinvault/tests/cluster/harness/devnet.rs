@@ -173,6 +173,8 @@ fn run_devnet(binary: &Path, processes: &mut ProcessSet, directory: &TempDir, op
 
 impl Drop for Devnet {
     fn drop(&mut self) {
+        // A node that is slow to stop would outlive `zinvault devnet`, and keep its ports from the slot's next test.
+        self.cluster.list_processes().for_each(|process| drop(signal_if_running(process, Signal::KILL)));
         if std::thread::panicking() {
             self.directory.disable_cleanup(true);
             eprintln!("the network's logs are in {}", self.directory.path().display());
