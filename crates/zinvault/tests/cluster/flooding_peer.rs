@@ -231,8 +231,5 @@ fn block_interval_receipts_and_memory_hold_under_floods_and_malformed_messages()
     println!("{summary}");
     assert!(elapsed <= devnet.get_intervals(2 * block_count as u32), "{summary}");
     assert!(max_memory_mib <= start_memory_mib + MAX_MEMORY_GROWTH_MIB, "{summary}");
-    wait_until("each malformed flood is banned, and the valid ones are served", Duration::from_secs(30), || {
-        get_counter(&devnet, "bans") >= list_channels().count() as u64
-            && get_counter(&devnet, "received_requests") > 1_000
-    });
+    assert!(ban_count >= list_channels().count() as u64 && request_count > 1_000, "{summary}");
 }

@@ -32,8 +32,7 @@ fn a_holder_that_lies_about_its_rate_stalls_floods_and_keeps_four_fifths_gains_n
     devnet.kill_nodes(&[dead_index]);
     assert_repaired(&devnet, &files, &[dead_index], failure_time);
     wait_until("the cheater's pay falls", devnet.get_intervals(60), || get_cheater().storage_estimate.is_deficient());
-    let max_bond = bond - 100 * cheater.get_final_state().parameters().demand_deposit;
-    wait_until("the cheater pays for its demands", devnet.get_intervals(60), || get_cheater().bond < max_bond);
+    assert!(get_cheater().bond < bond - 100 * cheater.get_final_state().parameters().demand_deposit);
     let faulty_ids = [cheater_index, dead_index].map(|index| devnet.cluster.nodes[index].operator_id.unwrap());
     for operator in cheater.get_final_state().list_operators() {
         println!("operator {}: {:?}", operator.registration_index, operator.storage_estimate);
