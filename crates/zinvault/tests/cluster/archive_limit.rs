@@ -63,9 +63,8 @@ fn full_archive_refuses_new_files_at_once_and_takes_renewals_and_catalog_writes(
 
     parse_success(run_client("put stored --as second-name"));
     parse_success(run_client(&format!("renew {}", compute_file_id(&stored_content))));
-    let deals = devnet.list_deals();
-    assert_eq!(deals.iter().filter(|(file_id, _)| *file_id == compute_file_id(&stored_content)).count(), 2);
-    assert!(deals.iter().all(|(file_id, _)| *file_id != compute_file_id(&new_content)));
+    assert_eq!(devnet.count_paid_deals(&compute_file_id(&stored_content)), 2);
+    assert!(devnet.list_deals().iter().all(|(file_id, _)| *file_id != compute_file_id(&new_content)));
     assert!(String::from_utf8(run_client("ls").stdout).unwrap().contains("second-name"));
     devnet.assert_readable(&stored_content);
 

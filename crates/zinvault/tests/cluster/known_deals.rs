@@ -56,8 +56,7 @@ fn gateway_skips_lookups_of_new_files_and_finds_the_deals_of_other_processes() {
     devnet.crash_and_restart_gateway();
     wait_for_upload_without_lookup(&devnet, &mut seeds);
     (0..contents.len()).for_each(|index| repeat_upload(&devnet, index));
-    let deals = devnet.list_deals();
     for file_id in contents.map(|content| compute_file_id(&content)) {
-        assert_eq!(deals.iter().filter(|(deal_file_id, _)| *deal_file_id == file_id).count(), 1);
+        assert_eq!(devnet.count_paid_deals(&file_id), 1);
     }
 }

@@ -136,10 +136,16 @@ impl Devnet {
         self.list_paid_records("catalog_entry").iter().map(|entry| entry["price"].as_u64().unwrap()).sum()
     }
 
-    /// Lists the file ids and prices of the account's deals that no block has released.
+    /// Lists the file ids and prices of the account's deals, released ones included.
     pub fn list_deals(&self) -> Vec<(String, u64)> {
-        let deals = self.list_paid_records("deal").into_iter();
+        let (account_id, records) = (self.cluster.clients[0].account_id.to_string(), self.list_records().into_iter());
+        let deals = records.filter(|record| record["type"] == "deal" && record["account_id"] == account_id);
         deals.map(|deal| (deal["file_id"].as_str().unwrap().to_owned(), deal["price"].as_u64().unwrap())).collect()
+    }
+
+    /// Counts the account's deals for `file_id` that no block has released.
+    pub fn count_paid_deals(&self, file_id: &str) -> usize {
+        self.list_paid_records("deal").iter().filter(|deal| deal["file_id"] == file_id).count()
     }
 
     /// Asserts that the account has paid exactly `expected` beside its catalog, since it had its `first_balance`.
