@@ -158,8 +158,9 @@ impl Devnet {
         // A catalog deal may be in a block that the balance does not include yet.
         let mut charged = 0;
         let outcome = poll_until(self.get_intervals(60), || {
-            let catalog_deals: BTreeMap<_, _> =
-                self.list_deals().into_iter().filter(|it| is_catalog_file(&it.0)).collect();
+            let deals = self.list_paid_records("deal");
+            let prices = deals.iter().map(|deal| (deal["file_id"].as_str().unwrap(), deal["price"].as_u64().unwrap()));
+            let catalog_deals: BTreeMap<_, _> = prices.filter(|(file_id, _)| is_catalog_file(file_id)).collect();
             let remainder = self.get_balance() + catalog_deals.values().sum::<u64>() + self.sum_entry_prices();
             charged = i128::from(first_balance) - i128::from(remainder);
             (charged == expected.into()).then_some(())
