@@ -15,8 +15,8 @@ use zinvault_ledger::version::PROTOCOL_VERSION;
 
 use self::load::Upload;
 use crate::harness::{
-    Devnet, build_command, compute_file_id, generate_content, parse_success, run_command, run_failing_command,
-    stop_between_writes, wait_until,
+    Devnet, build_command, compute_file_id, generate_content, list_files, parse_success, run_command,
+    run_failing_command, stop_between_writes, wait_until,
 };
 
 const NEW_BINARY: &str = env!("CARGO_BIN_EXE_zinvault");
@@ -53,12 +53,29 @@ fn replace_gateway(devnet: &mut Devnet) {
     devnet.crash_and_restart_gateway();
 }
 
-/// A node replaces unreadable data from its peers, which would hide a broken format.
-fn assert_no_damage(devnet: &Devnet) {
+/// Applies `tear_log` to the bytes of a killed node's journal and staging logs, and returns their paths.
+fn tear_logs(devnet: &Devnet, index: usize, tear_log: impl Fn(&mut Vec<u8>)) -> Vec<PathBuf> {
+    let data_directory = &devnet.cluster.nodes[index].data_dir;
+    let mut paths = list_files(&data_directory.join("staging"));
+    paths.retain(|path| path.extension().is_some_and(|it| it == "log") && path.metadata().unwrap().len() > 0);
+    paths.push(data_directory.join("chain/journal"));
+    for path in &paths {
+        let mut bytes = std::fs::read(path).unwrap();
+        tear_log(&mut bytes);
+        std::fs::write(path, bytes).unwrap();
+    }
+    paths
+}
+
+/// A node replaces unreadable data from its peers, which would hide a broken format. Only `torn_paths` may be damaged.
+fn assert_no_damage(devnet: &Devnet, torn_paths: &[PathBuf]) {
     for process in devnet.cluster.list_processes() {
-        let log = std::fs::read_to_string(&process.log).unwrap().to_lowercase();
+        let log = std::fs::read_to_string(&process.log).unwrap();
         let is_damage = |line: &&str| {
-            ["corrupt", "damaged", "ignoring the snapshot", "panicked"].iter().any(|it| line.contains(it))
+            ["corrupt", "damaged", "ignoring the snapshot", "panicked"]
+                .iter()
+                .any(|it| line.to_lowercase().contains(it))
+                && !torn_paths.iter().any(|path| line.contains(path.to_str().unwrap()))
         };
         assert_eq!(log.lines().find(is_damage), None, "{}", process.log.display());
     }

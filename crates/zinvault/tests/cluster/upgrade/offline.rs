@@ -11,7 +11,7 @@ use super::protected_files::ProtectedFiles;
 use super::transfers::Transfers;
 use super::{
     NEW_BINARY, assert_no_damage, assert_same_chain, assert_saved_and_paid_once, get_old_binary,
-    kill_nodes_between_writes, replace_gateway, start_new_binary, wait_for_current_version, wait_for_status,
+    kill_nodes_between_writes, replace_gateway, start_new_binary, tear_logs, wait_for_current_version, wait_for_status,
 };
 use crate::harness::{Devnet, build_command, list_files, run_command, run_failing_command, wait_until};
 
@@ -99,6 +99,8 @@ fn network_that_was_killed_under_load_keeps_every_file_name_receipt_and_balance(
     kill_nodes_between_writes(&devnet, &[LAGGARD]);
     let transfers = Transfers::make_transfers(&devnet, &old_binary);
     kill_nodes_between_writes(&devnet, &[0, 1, 2, 3]);
+    // Each log ends with the start of a further frame.
+    let torn_paths = tear_logs(&devnet, 3, |bytes| bytes.extend_from_within(..bytes.len().min(16)));
     std::thread::sleep(devnet.get_intervals(2));
     replace_gateway(&mut devnet);
 
@@ -135,7 +137,7 @@ fn network_that_was_killed_under_load_keeps_every_file_name_receipt_and_balance(
             devnet.get_node_json(0, "/v1/blocks/20").unwrap()["hash"]
         );
     }
-    assert_no_damage(&devnet);
+    assert_no_damage(&devnet, &torn_paths);
 }
 
 #[test]
@@ -154,6 +156,6 @@ fn names_standbys_and_parity_of_version_2_outlast_the_migration_and_three_holder
     let output = old_client.args(["balance", "--config"]).arg(&devnet.cluster.clients[2].config).output().unwrap();
     let stderr = String::from_utf8(output.stderr).unwrap();
     assert!(stderr.contains("install a newer release"), "{stderr}");
-    assert_no_damage(&devnet);
+    assert_no_damage(&devnet, &[]);
     protected_files.assert_intact_without_holders(&mut devnet);
 }

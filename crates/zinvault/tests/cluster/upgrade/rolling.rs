@@ -8,7 +8,7 @@ use super::load::Load;
 use super::office::Office;
 use super::{
     NEW_BINARY, assert_no_damage, assert_same_chain, assert_saved_and_paid_once, get_old_binary,
-    kill_nodes_between_writes, replace_gateway, start_new_binary, wait_for_current_version, wait_for_status,
+    kill_nodes_between_writes, replace_gateway, start_new_binary, tear_logs, wait_for_current_version, wait_for_status,
 };
 use crate::harness::{Devnet, parse_success};
 
@@ -73,7 +73,7 @@ fn released_network_is_upgraded_one_process_at_a_time_under_load() {
     assert_saved_and_paid_once(&devnet, &uploads, initial_balance);
     office.assert_intact(&devnet);
     assert_same_chain(&devnet);
-    assert_no_damage(&devnet);
+    assert_no_damage(&devnet, &[]);
 
     let receipt_times = uploads.iter().map(|upload| upload.receipt_time.clamp(start_time, end_time));
     let times: Vec<_> = [start_time].into_iter().chain(receipt_times).chain([end_time]).collect();
@@ -94,6 +94,8 @@ fn released_network_that_was_killed_under_load_resumes_with_the_new_binary() {
     let (initial_balance, load) = (devnet.get_balance(), Load::start(&devnet));
     let office = Office::store_files(&devnet, &get_old_binary());
     kill_nodes_between_writes(&devnet, &[0, 1, 2, 3]);
+    // The last append of each log lacks its last byte.
+    let torn_paths = tear_logs(&devnet, 3, |bytes| bytes.truncate(bytes.len() - 1));
     std::thread::sleep(devnet.get_intervals(2));
     replace_gateway(&mut devnet);
     devnet.cluster.nodes.iter_mut().for_each(|node| NEW_BINARY.clone_into(&mut node.process.command[0]));
@@ -102,7 +104,7 @@ fn released_network_that_was_killed_under_load_resumes_with_the_new_binary() {
     assert_saved_and_paid_once(&devnet, &load.wait_for_receipts(), initial_balance);
     office.assert_intact(&devnet);
     assert_same_chain(&devnet);
-    assert_no_damage(&devnet);
+    assert_no_damage(&devnet, &torn_paths);
 }
 
 fn assert_mixed_network_works(devnet: &Devnet) {
