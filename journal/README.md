@@ -152,6 +152,7 @@ Designs that lost lie beside their entries as patches.
 - [Fuzzing and floods](decisions/fuzzing.md)
 - [Lints against panics in the ledger and consensus crates](decisions/ledger-lints.md)
 - [Load tests and the baseline](decisions/load-tests.md)
+- [Races in the real-process tests](decisions/cluster-test-races.md)
 - [Recovery from a partition](decisions/partition-recovery.md)
 - [Streams, gossip settings and link faults](decisions/network.md)
 - [Seed sweeps of version 5](decisions/version-5-sweeps.md)
