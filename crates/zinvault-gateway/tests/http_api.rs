@@ -493,9 +493,10 @@ async fn accepted_upload_with_an_unpaid_name_ends_without_its_name_id() {
             }
         }
     };
-    let status = tokio::time::timeout(Duration::from_secs(120), poll_status).await.unwrap();
-    assert_ne!(status, 402, "known issue: an unpaid name waits for a deposit");
-    assert_eq!(status, 410);
+    // If the probe of the first upload's copies has timed out, a new upload has started, which stays at 202 instead.
+    let status = tokio::time::timeout(Duration::from_secs(120), poll_status).await.ok();
+    assert!(status.is_some_and(|status| status != 402), "known issue: an unpaid name waits for a deposit");
+    assert_eq!(status.unwrap(), 410);
 }
 
 #[tokio::test]
