@@ -25,7 +25,7 @@ On a machine that ran other work too, no wait used more than half of its timeout
 
 | figure | limit | passing runs |
 | --- | --- | --- |
-| Longest pause of receipts in the rolling upgrade | 6 s | 1.6 s, in one run |
+| Longest pause of receipts in the rolling upgrade | 6 s | 0.9 to 2.3 s, in four runs |
 | Replacement of a holder that deleted its copy | 90 s | 41 to 44 s |
 | Repair beside a saboteur | 90 s | 31 to 32 s |
 | Memory growth under floods | 128 MiB | 31 to 40 MiB |
