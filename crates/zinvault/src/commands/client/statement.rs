@@ -93,7 +93,7 @@ mod tests {
         let line = StatementLine { kind: LineKind::Deal, time_ms: None, amount: -5, deal: None, path, reference };
         let mut text = Vec::new();
         write_csv([line.into()].into_iter(), &mut text).unwrap();
-        let expected = format!("{}\n,deal,-5,,,,\"'=SUM(A1),\"\"x\"\"\",'\t@bank\n", CSV_HEADER.join(","));
+        let expected = format!("{}\n,deal,-5,,,,\"'=SUM(A1),\"\"x\"\"\",\t'@bank\n", CSV_HEADER.join(","));
         assert_eq!(String::from_utf8(text).unwrap(), expected);
     }
 }
