@@ -170,7 +170,7 @@ pub fn start_mock_peer(devnet: &Devnet, runtime: &tokio::runtime::Runtime, keyri
         advertise_address: None,
         founder_addresses: vec!["127.0.0.1:0".into()],
         bootstrap_addresses: vec![format!("127.0.0.1:{}", node.p2p_port)],
-        max_connection_count: 8,
+        max_connection_count: 2 * devnet.cluster.nodes.len(),
         max_gossip_bytes_per_second: None,
         topics: Vec::new(),
         time_unit: devnet.get_intervals(1),

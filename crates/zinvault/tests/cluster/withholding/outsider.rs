@@ -12,7 +12,7 @@ use zinvault_ledger::ids::{FileId, VolumeId};
 use zinvault_ledger::records::Signable;
 use zinvault_ledger::state::State;
 use zinvault_ledger::volume::Volume;
-use zinvault_net::{PeerNetwork, Protocol};
+use zinvault_net::{PeerNetwork, Protocol, RequestError};
 
 use crate::flooding_peer::start_mock_peer;
 use crate::harness::{Devnet, poll_until};
@@ -87,8 +87,12 @@ impl<'a> Outsider<'a> {
         let proof_request = ChunkProofRequest { volume_id, version, positions: vec![position] };
         let segment_request = SegmentRequest { file_id, segment_index: 0 };
         let has_chunk = |protocol, body: Vec<u8>| {
-            let response = self.runtime.block_on(self.network.request(peer, protocol, body, devnet.get_intervals(30)));
-            response.unwrap().len() > 1024
+            // Either side may close a stranger's connection. Only a response shows whether the route is open.
+            let timeout = devnet.get_intervals(30);
+            let send_request = || self.runtime.block_on(self.network.request(peer, protocol, body.clone(), timeout));
+            let response =
+                poll_until(timeout, || Some(send_request()).filter(|it| *it != Err(RequestError::Disconnected)));
+            response.expect("the node closes every connection").unwrap().len() > 1024
         };
         // The type of this request is private to the node.
         let replica_request = (volume_id, 3u8, vec![(deal_index, file_id, 0u64)]);
