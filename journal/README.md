@@ -162,6 +162,7 @@ Designs that lost lie beside their entries as patches.
 - [The main job at full size](decisions/main-job-at-full-size.md)
 - [The simulator](decisions/simulator.md)
 - [The tail of `Saved`, and a migration, at full size](decisions/saving-at-full-size.md)
+- [Version 5 on short and on slow links](decisions/version-5-link-models.md)
 - [Version 5 at full size](decisions/version-5-at-full-size.md)
 - [Volumes that only saboteurs held took over 15 minutes](decisions/sabotage-checker.md)
 
