@@ -9,5 +9,5 @@ Found by a model tester of private files.
 - **Cost.** Two more substring searches over each public upload.
 - **Limit.** As for an account's key, it misses one that is compressed or encoded.
 
-The same tester found `encrypt_prefixes` that protected nothing: `sealed\`, `sealed/ ` and `a/, b/` are now refused. A path that differs from a prefix
+The same model tester found `encrypt_prefixes` that protected nothing: `sealed\`, `sealed/ ` and `a/, b/` are now refused. A path that differs from a prefix
 only in case or Unicode composition needs `put --allow-public`. A gateway still compares bytes, as S3 does.
