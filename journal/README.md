@@ -146,6 +146,7 @@ Designs that lost lie beside their entries as patches.
 ## Measurements, tools and the rest
 
 - [1,000 real nodes](decisions/thousand-nodes.md)
+- [An independent check of version 5](decisions/independent-check.md)
 - [Bandwidth and CPU in the simulator](decisions/simulator-costs.md)
 - [Blocks for distant operators](decisions/distant-operators.md)
 - [Fault runner](decisions/fault-runner.md)
