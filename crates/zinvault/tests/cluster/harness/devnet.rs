@@ -191,7 +191,14 @@ fn list_thread_states(process: &ProcessInfo) -> Vec<char> {
 
 /// Returns whether every thread of `process` has ended. Without `/proc`, it is always true.
 fn has_exited(process: &ProcessInfo) -> bool {
-    list_thread_states(process).iter().all(|&state| state == 'Z')
+    list_thread_states(process).iter().all(|&state| state == 'Z') || is_pid_reused(process)
+}
+
+/// The tests start so many threads that ids repeat within seconds. An exiting process has an empty command line.
+fn is_pid_reused(process: &ProcessInfo) -> bool {
+    let read_entry = |name| std::fs::read_to_string(format!("/proc/{}/{name}", process.pid)).unwrap_or_default();
+    let (command_line, is_kernel_thread) = (read_entry("cmdline"), read_entry("status").contains("\nPPid:\t2\n"));
+    is_kernel_thread || !command_line.is_empty() && !command_line.split_terminator('\0').eq(&process.command)
 }
 
 /// Stops `processes`, and waits until their system calls have returned. SIGKILL alone can cut a write short.
