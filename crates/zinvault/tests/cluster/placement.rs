@@ -19,7 +19,13 @@ fn destroying_one_site_of_five_loses_no_file_and_no_volume_has_an_owner_twice() 
     let devnet = Devnet::start(
         "--operators 15 --sites 5 --owner-sizes 4 --set volume_bytes=20000 --set standby_count=0 --set parity_group_size=0",
     );
-    let files: Vec<SavedFile> = (0..12).flat_map(|round| save_files(&devnet, 4, 20_000 + 4 * round)).collect();
+    // A volume that is just full still takes small files, so several rounds may share one.
+    let (mut files, mut volume_ids) = (Vec::<SavedFile>::new(), BTreeSet::new());
+    while files.len() < 48 || volume_ids.len() < 12 && files.len() < 400 {
+        let new_files = save_files(&devnet, 4, 20_000 + files.len());
+        volume_ids.extend(new_files.iter().map(|file| devnet.get_file_status(&file.file_id)["volume_id"].as_u64()));
+        files.extend(new_files);
+    }
     let check_placement = |min_site_count| {
         let statuses = Vec::from_iter(files.iter().map(|file| devnet.get_file_status(&file.file_id)));
         for status in &statuses {
