@@ -14,13 +14,17 @@ use crate::repair::{REPAIR_DEADLINE_INTERVALS, assert_repaired, save_files};
 fn three_destroyed_holders_lose_no_file_and_no_receipt() {
     let devnet = Devnet::start("--operators 12 --set volume_bytes=200000 --set parity_wait_ms=3000");
     // Each file fills a volume, and four volumes of a size are worth their shards.
-    let mut files = Vec::new();
-    for round in 0..4 {
-        files.extend([2_300_000, 250_000].into_iter().flat_map(|size| save_files(&devnet, 1, size + round)));
-    }
-    let dead_nodes = files[0].holders.clone();
-    let get_status = || devnet.get_file_status(&files[0].file_id);
-    wait_until("the parity is final", devnet.get_intervals(90), || get_status()["protection"] == "parity");
+    let save_round = |round| [2_300_000, 250_000].map(|size| save_files(&devnet, 1, size + round).remove(0));
+    let mut files = Vec::from_iter((0..4).flat_map(save_round));
+    let (dead_nodes, file_id, start_time) = (files[0].holders.clone(), files[0].file_id.clone(), Instant::now());
+    let get_status = || devnet.get_file_status(&file_id);
+    wait_until("the parity is final", devnet.get_intervals(90), || {
+        // A volume that has just closed still takes files, and a group excludes some holders, so four may not suffice.
+        if start_time.elapsed() > devnet.get_intervals(20) && files.len() < 24 {
+            files.extend(save_round(files.len() / 2));
+        }
+        get_status()["protection"] == "parity"
+    });
     let pack_prefix = format!("{}.", get_status()["volume_id"]);
     wait_until("the standbys have deleted their copies", devnet.get_intervals(90), || {
         let survivors = devnet.cluster.nodes.iter().filter(|node| !dead_nodes.contains(&node.index));
