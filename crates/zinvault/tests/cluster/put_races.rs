@@ -10,7 +10,7 @@ use zinvault_client::config::ClientConfig;
 use zinvault_client::{AccountKey, Client, Progress};
 use zinvault_devnet::processes::signal_if_running;
 
-use crate::harness::{Devnet, compute_file_id, wait_until};
+use crate::harness::{Devnet, compute_file_id, stop_between_writes, wait_until};
 use crate::names::name_ids::{get_name_status, start_named_upload};
 use crate::records_office::{run_as_first_client, write_file};
 
@@ -117,21 +117,26 @@ fn put_of_unchanged_content_outlasts_earlier_uploads() {
     run_as_first_client(&devnet, "put land");
     let listing = run_as_first_client(&devnet, "ls");
 
-    let spool_upload = |devnet: &Devnet, content| {
+    let spool_upload = |devnet: &mut Devnet, content| {
         (0..4).for_each(|index| devnet.signal_node(index, Signal::STOP));
         let ids = start_upload(devnet, content);
-        signal_if_running(&devnet.cluster.gateways[0], Signal::STOP).unwrap();
-        (0..4).for_each(|index| devnet.signal_node(index, Signal::CONT));
+        stop_between_writes(&[&devnet.cluster.gateways[0]]);
+        // A node that merely resumes would read whatever the gateway has already sent from its socket.
+        devnet.kill_nodes(&[0, 1, 2, 3]);
+        devnet.restart_nodes(&[0, 1, 2, 3]);
+        wait_until("the nodes are synced", devnet.get_intervals(60), || {
+            (0..4).all(|index| devnet.get_node_json(index, "/v1/status").is_some_and(|it| it["synced"] == true))
+        });
         ids
     };
-    let ids = spool_upload(&devnet, b"spooled");
+    let ids = spool_upload(&mut devnet, b"spooled");
     run_as_first_client(&devnet, "put land");
     devnet.crash_and_restart_gateway();
     assert_eq!(get_name_status(&devnet, 0, &ids), 409);
     assert_eq!(run_as_first_client(&devnet, "ls"), listing);
 
     // This one begins before the `put`, and is saved between its first read and its entry.
-    let ids = spool_upload(&devnet, b"delayed");
+    let ids = spool_upload(&mut devnet, b"delayed");
     let resume_upload = || {
         signal_if_running(&devnet.cluster.gateways[0], Signal::CONT).unwrap();
         assert_eq!(get_name_status(&devnet, 0, &ids), 200);
