@@ -220,8 +220,8 @@ fn nginx_configuration_of_the_manual_works() {
     let site = SiteConfig { cache_max_age: 600, ..build_site(&devnet, "deeds", "deeds") };
     configure_gateway(&mut devnet, |config| config.sites = vec![site]);
     let (gateway, client) = (&devnet.cluster.gateways[0], &devnet.cluster.clients[0]);
-    let listeners = [(); 2].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
-    let [address, s3_address] = listeners.map(|listener| listener.local_addr().unwrap());
+    let [address, s3_address] =
+        [0, 1].map(|offset| std::net::SocketAddr::from(([127, 0, 0, 1], devnet.unused_port + offset)));
     let directory = devnet.get_path("nginx");
     let manual = include_str!("../../../../docs/guide/sites.md");
     let servers = (manual.split_once("```nginx\n").unwrap().1.split_once("```").unwrap().0)
