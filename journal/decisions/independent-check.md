@@ -66,7 +66,7 @@ Each is fixed. All but the CSV fix were tried again by use.
 
 ## Changed tests
 
-Every change of an existing test since 83e059cb was read. Three that were less strict were then restored: the upgrade tests had lost their torn writes,
+Every change of an existing test from 83e059cb to d9df88e1 was read. Three that were less strict were then restored: the upgrade tests had lost their torn writes,
 tests that expect no deal accepted a released one, and two assertions had become waits. These remain:
 
 | commit | what the test no longer shows |
@@ -75,5 +75,6 @@ tests that expect no deal accepted a released one, and two assertions had become
 | e3d48aa4 | The mock waits for the subscription. A client that subscribes late gets no push for earlier blocks, and needs a holder |
 | fcceba67 | Peers no longer dial each other. Redials from one address can take the handshake slots that a probe needs |
 | ec160f11 | The disk monitors are stopped. A measurement can miss a concurrent write for five seconds |
+| ab56a151 | The parity test adds volumes after 20 s without a group, so eight files need no longer suffice for one |
 | 90ea3da8 | An outsider's request is repeated if its connection closes |
 | 12dc9347 | The counts of link delays are the same, but each delay is 750 ms instead of 400 |
