@@ -10,9 +10,9 @@ Seeds start at 4000000. No ledger rule changed between the three builds. The sec
 
 | scenario | options | 83e059cb | second build | ac2ada23 | all | CPU time of a seed |
 | --- | --- | --- | --- | --- | --- | --- |
-| `random-faults` | | 100 | | 130 | **230** | 7 s |
-| `partition` | | 8 | 37 | 81 | **126** | 7 s |
-| `upgrade` | | 8 | 37 | 80 | **125** | 14 s |
+| `random-faults` | | 100 | | 732 | **832** | 7 s |
+| `partition` | | 8 | 37 | 201 | **246** | 7 s |
+| `upgrade` | | 8 | 37 | 200 | **245** | 14 s |
 | `double-signing` | | 100 | | | 100 | 41 s |
 | `double-signing` | `--nodes 16` | | | 100 | 100, of which **one failed** | 13 s |
 | `forged-tickets`, `old-keys` | | 100 | | | 100 each | 10, 6 s |
