@@ -19,6 +19,18 @@ each assertion for an order of events that makes it false while the product is r
 | One state read by several requests | A block became final between the reads of the tip and of the final height | One status has both |
 | State that outlives a test | The harness and `zinvault devnet` both kill after 10 s, so a slow node could keep its port | The harness kills the nodes first |
 
+## What a loop of the whole suite found
+
+Each of these failed once in about twelve passes beside other work.
+
+| test | cause | change |
+| --- | --- | --- |
+| `openapi` | Compiling schemas between its requests let the upload advance, and a status then got `503` while the holders lagged. | The requests come first, and the gateway repeats the search. |
+| A group with a withheld volume | The outsider probably closed a connection in use: it allowed 8, for 13 nodes. | It allows twice the nodes, and asks until it has a response. |
+| `placement` | A volume that has just closed still takes files, so 48 files had under 12 volumes. | It saves files until it has 12. The parity test adds volumes for the same reason. |
+| `put_races` | Resumed nodes read an upload from their sockets that the test expected to be only in the spool. | They are killed instead. |
+| An offline upgrade | A killed node did not end within 30 s, probably because another thread had its id: there are only 32,768. | The harness compares the command line. |
+
 ## Margins
 
 On a machine that ran other work too, no wait used more than half of its timeout, apart from those for a fixed part of a term.
